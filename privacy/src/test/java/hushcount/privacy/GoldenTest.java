@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The noise is part of the storage format: if these numbers change, published days read differently. */
 class GoldenTest {
-    private static final String GOLDEN = "-3653250378041 -117642613825 4752387538249 -8586162276222021502 SALTED";
+    private static final String GOLDEN = "-3653250378041 -117642613825 4752387538249 -8586162276222021502 "
+            + "-3653250378041 233514492813 3628501035158 -9152932166147909305";
 
     static String values() {
         return values(null, Salts.NONE) + " "

@@ -58,7 +58,7 @@ class SaltedNoiseTest {
     @Test
     void aMinuteHasTheSameBitsInAnyRangeAndUnderAnyLaterSalts() {
         Publisher publisher = Fixtures.publisher(
-                new Calibration(CALIBRATION.parameters(), SHARES, 11, 11, List.of(1e17), List.of(1L)));
+                new Calibration(CALIBRATION.parameters(), SHARES, 11, 11, List.of(1e12), List.of(1L)));
         long[] whole = Fixtures.noise(publisher.under(salts(0.1, MINUTES)), KEY);
         for (int minute = 0; minute < MINUTES; minute++) {
             publisher.under(salts(0.1, minute + 1));

@@ -51,6 +51,9 @@ final class Candidates {
     /** The minute through which every bar holds. */
     private int renewedFor;
 
+    /** Whether none holds any longer than that. */
+    private boolean allBarsEnd;
+
     interface Visitor {
         void key(int ordinal, byte[] key);
     }
@@ -93,18 +96,21 @@ final class Candidates {
             return;
         }
         renewedFor = minute;
+        boolean allEnded = allBarsEnd;
+        allBarsEnd = false;
         for (int i = 0; i < records.size(); i++) {
             long record = records.address(i);
-            if (minutesLeft(record) == window(record) - 1 || bar(record) == STALE) {
+            if (allEnded || minutesLeft(record) == window(record) - 1 || bar(record) == STALE) {
                 setBar(record);
             }
         }
     }
 
-    /** The noise of this minute and of later ones has changed, so no bar holds. */
+    /** The noise has changed from this minute on. Its release waits for the new bars, so they hold for it alone. */
     void renewAll(int minute, Salts newSalts) {
         salts = newSalts;
         renewedFor = minute;
+        allBarsEnd = true;
         for (int i = 0; i < records.size(); i++) {
             setBar(records.address(i));
         }
@@ -163,7 +169,7 @@ final class Candidates {
 
     private void setBar(long record) {
         byte[] key = key(record);
-        int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record));
+        int last = allBarsEnd ? renewedFor : Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record));
         long bar = plan.publisher(salts).listingBar(key, 0, key.length, renewedFor, last);
         boolean passed = entries.count(entries.at(ordinal(record))) >= bar;
         ALL.set(JAVA_INT_UNALIGNED, record + BAR, passed ? PASSED : Math.clamp(bar, 0, Integer.MAX_VALUE));
