@@ -13,6 +13,7 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.shuffle.outbox.TagRow;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
@@ -109,7 +110,7 @@ public final class Fixtures {
     public static Map<String, Long> sums(List<Slice> slices) {
         Map<String, Long> sums = new HashMap<>();
         for (Slice slice : slices) {
-            while (slice.next()) {
+            while (!TagRow.isIn(slice) && slice.next()) {
                 List<String> values = KeyCodec.decode(slice.array(), slice.keyOffset(), slice.keyLength());
                 int index = KeyCodec.keyIndex(slice.array(), slice.keyOffset());
                 sums.merge(

@@ -1,0 +1,26 @@
+# N5: a snapshot of whole disks reused noise
+
+A known limit. A model that tested privacy, and had not written the code, showed it on a loop-mounted image.
+
+**How it showed.** The disk was imaged, one listener played one track, the minute was published, and the image was put back. The minute was published again: her track read exactly 1 less, and every other key the same.
+
+**Cause.** The noise followed from the day's secret alone, and [no rule on the nodes can see such a rollback](L16.md).
+
+**Fix.** A ledger's leader keeps a random tag in memory, and each seal carries it to the counters. A minute's seed is the sum of its seals' tags, and a new seed gives a new salt. After a rollback the leaders are new, so the salt is.
+A replay reads the logged tags, and gives the same bits.
+
+**The first design did not fit.** The idea was to salt each tree node by the minute that closes it. But this tree is in the Haar basis: the root's Gaussian is in minute 0's noise, long before the root closes. What works is to draw the same
+distribution from left to right. At a new salt, the rest of the day is drawn given the noise so far, by a Kalman filter down the tree. Accuracy, calibration and budget stay as they were, and without a new salt the values agree with the old rule's to twelve digits.
+
+**Other designs.**
+- A fresh salt in every minute would also cover snapshots of memory. A value then depends on every earlier minute's Gaussians, which measured 100 times the cost of one value, for every read and every listing test.
+- A salt for each term of the controller would change more seldom. But counters close a minute, and list keys, before the controller sees it, so each release would need another round through its log.
+- A salt from the history's digest tells an analyst whether two histories are equal.
+- A wholly new tree at each salt spends the budget again after every election.
+
+**What is left.** Two histories cost two budgets, and a value that was published can change, which is L16. A snapshot that includes the leaders' memory brings their tags back. Days that 1.0.0 or 2.0.0 planned keep the old rule.
+
+**Cost.** Every salt of the day adds to each value's work: on a busy machine 2 µs with one salt, 7 µs with 10, 53 µs with 100 and 230 µs with 1,440. A minute with a new salt also tests every unlisted key above the floor before it closes.
+The cheap bound for listing bars knew only the old rule and is gone, so a bar for 256 minutes takes 24 µs. Up to 2,900 Gaussians now enter a value, so the proof needs a tighter bound on the quantile's error. It was measured again, on 200,000 inputs.
+
+**Tests.** `WithholdingIT.aMinuteThatIsPublishedAgainAfterAnUnseenRollbackHasOtherNoise`, `SaltedNoiseTest`, `GoldenTest` and `ProposerTest`. The counters' tests and the simulation run with changing salts.
