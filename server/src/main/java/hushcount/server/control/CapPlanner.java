@@ -63,7 +63,7 @@ final class CapPlanner {
                 activity = standing instanceof View.Published published ? lookUp(state, published) : null;
                 boolean coming = standing instanceof View.Published || standing == View.Unreadable.NOT_YET;
                 if (activity == null && coming) {
-                    if (patience.timesSpent() == 0) {
+                    if (patience.timesSpent(nowMillis) == 0) {
                         return Optional.empty();
                     }
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
@@ -78,14 +78,14 @@ final class CapPlanner {
 
     /** Null until the counters have answered. */
     private @Nullable Activity lookUp(ControllerState state, View.Published published) {
-        if (asked == null || asked.isCompletedExceptionally()) {
+        if ((asked == null || asked.isCompletedExceptionally()) && patience.takeTry()) {
             int[] minute = {PlanPatience.releaseOf(published.day().number())};
             asked = counters.lookUp(state.topology(), published, Activity.keys(), minute)
                     .thenApply(levels -> Activity.published(
                             published.day().plan().calibration(),
                             levels.stream().map(level -> level.count(0)).toList()));
         }
-        return asked.state() == Future.State.SUCCESS ? asked.resultNow() : null;
+        return asked != null && asked.state() == Future.State.SUCCESS ? asked.resultNow() : null;
     }
 
     /** Shards are spread evenly, so the smallest node counts for all. A node that is silent may be this one's size. */

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class KnownKeysPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
-
-    /** Until the day before's last minutes, a draft that is under way may take longer. */
-    private static final int HURRIED_MINUTES = 10;
-
-    private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
 
     /** A release date is a local one, and most releases have had their rise a few days after it. */
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
@@ -67,7 +61,6 @@ final class KnownKeysPlanner {
     private final PlanPatience patience;
     private @Nullable Order order;
     private @Nullable CompletableFuture<Choice> draft;
-    private long retryAtNanos;
 
     KnownKeysPlanner(Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files) {
         this.env = env;
@@ -102,10 +95,8 @@ final class KnownKeysPlanner {
             return Optional.of(draft.resultNow());
         }
         boolean underWay = draft != null && !draft.isDone();
-        boolean hurried = Minutes.of(nowMillis) >= Minutes.firstOf(day) - HURRIED_MINUTES;
-        if (underWay
-                ? hurried && patience.timesSpent() >= 2
-                : patience.timesSpent() >= 1 && (coming || draft != null)) {
+        long spent = patience.timesSpent(nowMillis);
+        if (underWay ? spent >= 2 : spent >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),
@@ -114,8 +105,7 @@ final class KnownKeysPlanner {
                             : "the day before's release did not come in time");
             return Optional.of(Choice.NONE);
         }
-        if (!coming && (draft == null || (!underWay && env.nanoTime() - retryAtNanos >= 0))) {
-            retryAtNanos = env.nanoTime() + BETWEEN_TRIES.toNanos();
+        if (!coming && (draft == null || (!underWay && patience.takeTry()))) {
             draft = CompletableFuture.supplyAsync(
                     () -> write(state.view(), parameters, day, standing, minute), env::spawn);
         }

@@ -54,24 +54,34 @@ class KnownKeysPlannerTest {
     }
 
     @Test
-    void withheldReleasesHoldUpThePlanForSecondsOnly() {
+    void withheldReleasesHoldUpThePlanUntilShortlyBeforeMidnight() {
         assertThat(afterSeconds(0, DUE)).isEmpty();
-        publishThrough(MIDNIGHT + 700);
-        assertThat(afterSeconds(9, DUE)).isEmpty();
-        assertThat(afterSeconds(9, DUE)).isEmpty();
-        assertThat(afterSeconds(2, DUE)).isEqualTo(NONE);
+        assertThat(afterSeconds(2940, DUE + 49)).isEmpty();
+        assertThat(afterSeconds(60, DUE + 50)).isEqualTo(NONE);
         assertThat(drafts).isEmpty();
     }
 
     @Test
-    void aFailedDraftIsTriedAgainUntilPatienceEnds() {
+    void aSlowCatchUpHoldsUpADayThatHasBegunForSecondsOnly() {
+        cluster.useRealClock();
+        assertThat(afterSeconds(0, DUE + 70)).isEmpty();
+        publishThrough(MIDNIGHT + 700);
+        assertThat(afterSeconds(9, DUE + 70)).isEmpty();
+        publishThrough(MIDNIGHT + 800);
+        assertThat(afterSeconds(1, DUE + 70)).isEqualTo(NONE);
+    }
+
+    @Test
+    void aFailedDraftIsTriedAgainUntilShortlyBeforeMidnight() {
         publishThrough(MIDNIGHT + Activity.MINUTE);
         assertThat(afterSeconds(0, DUE)).isEmpty();
+        for (int minute = 1; minute < 50; minute++) {
+            drafts.getLast().run();
+            assertThat(afterSeconds(60, DUE + minute)).isEmpty();
+            assertThat(drafts).hasSize(minute + 1);
+        }
         drafts.getLast().run();
-        assertThat(afterSeconds(1, DUE)).isEmpty();
-        assertThat(drafts).hasSize(2);
-        drafts.getLast().run();
-        assertThat(afterSeconds(10, DUE)).isEqualTo(NONE);
+        assertThat(afterSeconds(60, DUE + 50)).isEqualTo(NONE);
     }
 
     @Test

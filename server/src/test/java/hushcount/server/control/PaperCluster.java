@@ -97,6 +97,10 @@ final class PaperCluster {
         freeze(START.toEpochMilli());
     }
 
+    void useRealClock() {
+        commit(state.with(state.progress().withTestClock(0)));
+    }
+
     static NodeAddress node(int index, int zones) {
         return new NodeAddress("n" + (index + 1), "host" + index, 7700, zones == 0 ? "" : "z" + index % zones);
     }
