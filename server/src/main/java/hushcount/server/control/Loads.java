@@ -29,6 +29,7 @@ final class Loads {
 
     private final Map<String, Node> nodes = new HashMap<>();
     private final Map<Integer, Map<String, NavigableSet<Node>>> zonesByCell = new HashMap<>();
+    private final Map<String, String> zones = new HashMap<>();
     private final Cells cells;
 
     /** Without regard to cells. */
@@ -38,6 +39,7 @@ final class Loads {
 
     Loads(List<NodeAddress> usable, Cells cells) {
         this.cells = cells;
+        cells.roster().nodes().forEach(node -> zones.put(node.id(), node.zone()));
         usable.forEach(node -> put(new Node(node.id(), cells.cellOf(node.id()), node.zone(), nodes.size(), 0)));
     }
 
@@ -88,7 +90,7 @@ final class Loads {
             return inside;
         }
         List<NavigableSet<Node>> everyZone = zonesByCell.values().stream()
-                .flatMap(zones -> zones.values().stream())
+                .flatMap(cellZones -> cellZones.values().stream())
                 .toList();
         return bestOf(everyZone, members, allowed)
                 .filter(node -> sharingZone(node, members) < sharing)
@@ -96,10 +98,10 @@ final class Loads {
     }
 
     private Optional<String> bestOf(
-            Collection<NavigableSet<Node>> zones, List<String> members, Predicate<String> allowed) {
+            Collection<NavigableSet<Node>> candidates, List<String> members, Predicate<String> allowed) {
         Node best = null;
         int fewest = Integer.MAX_VALUE;
-        for (NavigableSet<Node> zone : zones) {
+        for (NavigableSet<Node> zone : candidates) {
             int sharing = sharingZone(zone.first().id(), members);
             for (Node node : zone) {
                 if (best != null && (sharing > fewest || (sharing == fewest && IDLEST_FIRST.compare(node, best) > 0))) {
@@ -126,9 +128,9 @@ final class Loads {
         return sharing;
     }
 
+    /** Also of a member that can take no more copies. */
     private String zoneOf(String id) {
-        Node node = nodes.get(id);
-        return node == null ? "" : node.zone();
+        return zones.getOrDefault(id, "");
     }
 
     private void put(Node node) {

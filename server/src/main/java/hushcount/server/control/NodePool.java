@@ -63,7 +63,7 @@ final class NodePool {
     Mover controllerMover(Throttle throttle) {
         return new Mover(
                 usable,
-                Cells.single(usable),
+                Cells.single(state.topology().roster().nodes()),
                 nodeReports,
                 forecast,
                 this::isLeaving,

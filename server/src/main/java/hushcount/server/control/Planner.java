@@ -109,11 +109,13 @@ final class Planner {
                         .with(policy.withNextLedgerId(nextLedgerId).withoutDrained(holders)));
     }
 
+    /** No load is counted for it, so it is balanced only to spread over the zones. */
     private Placement controller(List<String> committed) {
         Mover mover = pool.controllerMover(LEDGER_MOVES);
-        return mover.repair(
-                settleGroup(state.topology().roster().controller(), committed, mover, Cargo.CONTROLLER),
-                Cargo.CONTROLLER);
+        Placement old = state.topology().roster().controller();
+        Placement repaired = mover.repair(settleGroup(old, committed, mover, Cargo.CONTROLLER), Cargo.CONTROLLER);
+        boolean whole = !old.moving() && committed.containsAll(repaired.members());
+        return whole ? mover.balance(repaired, Cargo.CONTROLLER).orElse(repaired) : repaired;
     }
 
     private List<LedgerShard> ledgers() {

@@ -54,6 +54,7 @@ final class PaperCluster {
     final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
 
     final Set<String> failedDisks = new HashSet<>();
+    final Set<String> fullDisks = new HashSet<>();
     /** For each node named, the last minute that its counters save. */
     final Map<String, Integer> stuckAt = new HashMap<>();
     /** Nodes that are up, but that the ledgers' leaders cannot reach. */
@@ -149,7 +150,7 @@ final class PaperCluster {
                         node,
                         Program.VERSION,
                         List.of(),
-                        false,
+                        fullDisks.contains(node),
                         failedDisks.contains(node),
                         ClockOffset.NONE,
                         memory,

@@ -293,7 +293,6 @@ class PlannerTest {
     }
 
     @Test
-    @KnownBug(ids = "O6", shownBy = "the controller's members in one zone")
     void theControllerSpreadsOverTheZonesInWhateverOrderNodesJoin() {
         PaperCluster cluster = new PaperCluster(3, 3);
         for (List<Integer> joining : List.of(List.of(3, 6), List.of(4, 5, 7, 8))) {
@@ -305,6 +304,16 @@ class PlannerTest {
         assertThat(members.stream().filter(List.of("n1", "n4", "n7")::contains))
                 .as("the controller's members in one zone")
                 .hasSizeLessThan(3);
+    }
+
+    @Test
+    void aMemberThatCanTakeNoMoreCopiesStillCountsInItsZone() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        cluster.fullDisks.add("n1");
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 3)));
+        cluster.settle();
+        assertThat(cluster.placements())
+                .noneMatch(placement -> placement.members().containsAll(List.of("n1", "n4")));
     }
 
     private static void assertTiled(PaperCluster cluster) {
