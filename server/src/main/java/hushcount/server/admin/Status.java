@@ -83,7 +83,7 @@ public record Status(
     /** Shards are named like "ledger 4" and "counter 17". */
     public record Withheld(Instant minute, String reason, List<String> shards, String remedy) {}
 
-    /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining or gone (also with a failed disk). A silent node has no version. */
+    /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining, gone (also with a failed disk) or unknown (it has had no time to report). Only a node that reports has a version. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record NodeStatus(
             String id,

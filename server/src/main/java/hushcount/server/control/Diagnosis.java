@@ -189,7 +189,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private Stream<String> lostDays() {
         Topology topology = state.topology();
-        IntPredicate lacksDays = shard -> nodeReports.lacksDaysEverywhere(topology, shard);
+        IntPredicate lacksDays = shard -> nodeReports.lacksDaysEverywhere(topology, shard) && isKnown(topology.counters().get(shard));
         List<String> shards = counters(lacksDays);
         boolean mayBeOnSilentNode = IntStream.range(0, topology.counters().size())
                 .filter(lacksDays)
@@ -208,11 +208,16 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
     /** Names the survivors, which {@code declare-lost} asks for. */
     private Stream<String> leaderless() {
         return state.topology().ledgers().stream()
-                .filter(shard -> !nodeReports.isLed(shard))
+                .filter(shard -> !nodeReports.isLed(shard) && isKnown(shard.placement()))
                 .map(shard -> "ledger " + shard.id() + " has no leader; of its nodes, these are up: "
                         + shard.placement().holders().stream()
                                 .filter(nodeReports::up)
                                 .toList());
+    }
+
+    /** Whether its nodes have had the time to report to this leader. */
+    private boolean isKnown(Placement placement) {
+        return placement.holders().stream().allMatch(node -> nodeReports.up(node) || nodeReports.isSilent(node));
     }
 
     private Stream<String> homeless() {
@@ -240,7 +245,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private Stream<String> problemsOf(String node, LoadReserves reserves) {
         Optional<NodeReport> heard = nodeReports.report(node);
         if (heard.isEmpty()) {
-            return Stream.of(node + " is not answering");
+            return nodeReports.isSilent(node) ? Stream.of(node + " is not answering") : Stream.of();
         }
         List<String> problems = new ArrayList<>();
         if (state.progress().copied() && nodeReports.isDoubted(node)) {
@@ -285,7 +290,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private String stateOf(String node, int copies) {
         Optional<NodeReport> heard = nodeReports.report(node);
         if (heard.isEmpty() || nodeReports.gone(node)) {
-            return nodeReports.gone(node) ? "gone" : "silent";
+            return nodeReports.gone(node) ? "gone" : nodeReports.isSilent(node) ? "silent" : "unknown";
         }
         if (state.policy().draining().contains(node)) {
             return "draining";

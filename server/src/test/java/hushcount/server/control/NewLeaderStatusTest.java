@@ -1,16 +1,13 @@
 package hushcount.server.control;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.Status.NodeStatus;
 import org.junit.jupiter.api.Test;
 
 class NewLeaderStatusTest {
-    private static final String UNHEARD = "nodes that have had no time to report";
-
     @Test
-    @KnownBug(ids = "O12", shownBy = UNHEARD)
     void aNewLeaderCallsNoRunningNodeSilent() {
         // Its leader has only just begun, and no node is down.
         PaperCluster cluster = new PaperCluster(3, 3);
@@ -18,7 +15,20 @@ class NewLeaderStatusTest {
 
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).nodes())
                 .extracting(NodeStatus::state)
-                .as(UNHEARD)
-                .doesNotContain("silent");
+                .containsOnly("unknown");
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems()).isEmpty();
+    }
+
+    @Test
+    void oneThatMissesThreeHeartbeatsIsSilent() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        cluster.down.add("n2");
+        for (int second = 0; second < 4; second++) {
+            cluster.report((_, _) -> List.of());
+        }
+
+        Diagnosis diagnosis = new Diagnosis(cluster.state, cluster.nodeReports);
+        assertThat(diagnosis.nodes()).extracting(NodeStatus::state).containsExactly("up", "silent", "up");
+        assertThat(diagnosis.problems()).contains("n2 is not answering");
     }
 }
