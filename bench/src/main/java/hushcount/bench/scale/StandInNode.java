@@ -138,6 +138,7 @@ final class StandInNode implements AutoCloseable {
                 next - 1,
                 true,
                 0,
+                false,
                 null);
     }
 

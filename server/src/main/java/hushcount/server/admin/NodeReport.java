@@ -79,6 +79,7 @@ public record NodeReport(
      * @param durableMinute a restart would resume after this minute
      * @param current it matches the view's publication
      * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
+     * @param holdsRemnants it has a damaged file of such a day, whose sound parts are still read
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record CounterCopy(
@@ -91,6 +92,7 @@ public record NodeReport(
             int durableMinute,
             boolean current,
             long lackedDays,
+            boolean holdsRemnants,
             @Nullable String trouble) {
         public static final int MOST_DIGESTS = 120;
 

@@ -57,7 +57,7 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
         }
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
-            if (complete(shard, placement.members())) {
+            if (losesNothingByMoving(shard, placement.members())) {
                 Placement relieved = mover.relieve(placement, cargo(placement));
                 placements.set(shard, mover.balance(relieved, cargo(placement)).orElse(relieved));
             }
@@ -114,6 +114,16 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
     /** A move that waits only for a lost day must not hold up the repairs that the open day needs. */
     private static Placement asIfFinished(Placement placement) {
         return placement.arriving().isEmpty() ? Placement.on(placement.target()) : placement;
+    }
+
+    /** A day that no copy has is no reason to stay, but what is left of a damaged one cannot be copied. */
+    private boolean losesNothingByMoving(int counterShard, List<String> members) {
+        return members.stream()
+                .allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node)
+                        && nodeReports
+                                .counter(node, counterShard)
+                                .filter(CounterCopy::holdsRemnants)
+                                .isEmpty());
     }
 
     private boolean complete(int counterShard, List<String> nodes) {

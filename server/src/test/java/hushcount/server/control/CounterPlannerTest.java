@@ -2,7 +2,6 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.view.Placement;
 import java.util.List;
@@ -70,16 +69,25 @@ class CounterPlannerTest {
     }
 
     @Test
-    @KnownBug(ids = "H23", shownBy = "the holders of counter shards that lack a day")
     void shardsThatHaveLostADaySpreadToANewNode() {
+        assertThat(holdersAfterGrowth(List.of())).contains("n4");
+    }
+
+    @Test
+    void butNotAtTheCostOfWhatIsLeftOfThatDay() {
+        assertThat(holdersAfterGrowth(List.of("n2"))).doesNotContain("n4");
+    }
+
+    private static List<String> holdersAfterGrowth(List<String> withRemnants) {
         PaperCluster small = new PaperCluster(3, 0);
         IntStream.range(0, small.state.topology().counters().size()).forEach(small.lacking::add);
+        small.withRemnants.addAll(withRemnants);
         small.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
         small.settle();
-        assertThat(small.state.topology().counters())
-                .flatMap(Placement::holders)
-                .as("the holders of counter shards that lack a day")
-                .contains("n4");
+        assertThat(small.state.topology().counters()).noneMatch(Placement::moving);
+        return small.state.topology().counters().stream()
+                .flatMap(placement -> placement.members().stream())
+                .toList();
     }
 
     private String planUntilOneArrives() {

@@ -72,6 +72,8 @@ final class PaperCluster {
     ControllerState state;
     /** The counter shards whose copies lack a closed day. */
     final Set<Integer> lacking = new HashSet<>();
+    /** The nodes whose such copies have a damaged file of it. */
+    final Set<String> withRemnants = new HashSet<>();
 
     /** What each copy of a ledger reports, from the next minute on. */
     Function<LedgerShard, List<Seal>> seals =
@@ -244,6 +246,7 @@ final class PaperCluster {
                 stuckAt.getOrDefault(node, next - 1 - unsavedMinutes),
                 !restarted || unsavedMinutes == 0,
                 lacking.contains(shard) ? 1 : 0,
+                lacking.contains(shard) && withRemnants.contains(node),
                 null);
     }
 

@@ -157,6 +157,7 @@ public final class ShardCopy {
         boolean current =
                 ordered == null && followsLedgersOf(view) && !faults.distrusted() && closedMinute() >= next - 1;
         String trouble = faults.trouble();
+        List<Integer> missing = store.missingDays(view);
         return new CounterCopy(
                 store.shard(),
                 origin.firstMinute(),
@@ -166,7 +167,8 @@ public final class ShardCopy {
                 counting == null ? List.of() : counting.get(tally -> tally.rowSums(next, stamps.size())),
                 durableMinute(),
                 current,
-                store.missingDays(view).stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),
+                missing.stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),
+                missing.stream().anyMatch(store::isDamaged),
                 trouble == null ? store.saveFailure() : trouble);
     }
 
