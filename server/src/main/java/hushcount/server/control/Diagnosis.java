@@ -261,6 +261,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     node
                             + ": its disk has completed no write for a minute, so its copies go to other nodes; replace the disk");
         }
+        if (nodeReports.isSlowNewcomer(node)) {
+            problems.add(node + " has not finished taking a copy in time, so moves pass it over for a while; see its log");
+        }
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }

@@ -102,6 +102,10 @@ final class Mover {
         return !cargo.needsRoom() || forecast.fits(node, cargo.neededBytes());
     }
 
+    private boolean isWelcome(String node, Cargo cargo) {
+        return fits(node, cargo) && !nodeReports.isSlowNewcomer(node);
+    }
+
     /** Whether a move is waiting for a node that will not finish it. */
     boolean stuck(Placement placement, Cargo cargo) {
         return !stuckArrivals(placement, cargo).isEmpty();
@@ -110,12 +114,19 @@ final class Mover {
     List<String> stuckArrivals(Placement placement, Cargo cargo) {
         return placement.arriving().stream()
                 .filter(node -> unwanted.test(node)
+                        || (nodeReports.isSlowNewcomer(node) && hasOtherHome(placement, cargo))
                         || nodeReports
                                 .report(node)
                                 .filter(report -> report.diskNearlyFull()
                                         || (cargo.needsRoom() && report.memory().critical()))
                                 .isPresent())
                 .toList();
+    }
+
+    /** Whether the copy could stay where it is, or go to a node that is not slow. If not, a slow one is its best hope. */
+    private boolean hasOtherHome(Placement placement, Cargo cargo) {
+        return placement.leaving().stream().anyMatch(unwanted.negate())
+                || loads.best(placement.holders(), node -> isWelcome(node, cargo)).isPresent();
     }
 
     /** Whether only a lack of room keeps an unwanted member from being replaced. */
@@ -138,7 +149,8 @@ final class Mover {
             return new Placement(placement.members(), without(members, leaving.get()));
         }
         List<String> staying = members.size() < copies ? members : without(members, leaving.orElseThrow());
-        return loads.best(staying, node -> fits(node, cargo))
+        return loads.best(staying, node -> isWelcome(node, cargo))
+                .or(() -> loads.best(staying, node -> fits(node, cargo)))
                 .map(node -> start(placement, new Move(staying, node), cargo))
                 .orElse(placement);
     }
@@ -150,6 +162,7 @@ final class Mover {
                 ? loads.best(
                                 staying,
                                 node -> !node.equals(from)
+                                        && !nodeReports.isSlowNewcomer(node)
                                         && forecast.fitsEasily(node, cargo.neededBytes())
                                         && arrivals.getOrDefault(node, 0) < throttle.reliefs())
                         .map(node -> start(placement, new Move(staying, node), cargo))
@@ -186,7 +199,7 @@ final class Mover {
                 .sorted(Comparator.comparingDouble(loads::of).reversed())
                 .toList()) {
             List<String> staying = without(members, from);
-            Optional<String> to = loads.best(staying, node -> !node.equals(from) && fits(node, cargo));
+            Optional<String> to = loads.best(staying, node -> !node.equals(from) && isWelcome(node, cargo));
             if (to.isPresent()) {
                 int zoneGain = loads.sharingZone(from, staying) - loads.sharingZone(to.get(), staying);
                 boolean evener = !straddles
@@ -207,7 +220,7 @@ final class Mover {
                 .sorted(Comparator.comparingDouble(loads::of).reversed())
                 .flatMap(from -> {
                     List<String> staying = without(members, from);
-                    return loads.bestIn(cell, staying, node -> fits(node, cargo)).stream()
+                    return loads.bestIn(cell, staying, node -> isWelcome(node, cargo)).stream()
                             .filter(to -> loads.sharingZone(to, staying) <= loads.sharingZone(from, staying))
                             .map(to -> new Move(staying, to));
                 })

@@ -38,6 +38,7 @@ final class NodeReports {
 
     private final Stragglers stragglers = new Stragglers();
 
+    private final SlowNewcomers slowNewcomers = new SlowNewcomers();
     private List<String> doubted = List.of();
     private long nowMillis;
     private long silentAfterMillis;
@@ -126,6 +127,15 @@ final class NodeReports {
     /** Whether a node's counter copy is beyond waiting for. */
     boolean savesNothing(String node, int counterShard) {
         return gone(node) || stragglers.includes(node, counterShard, nowMillis);
+    }
+
+    void watchMoves(Topology topology) {
+        slowNewcomers.watch(topology, this::isLed, nowMillis);
+    }
+
+    /** Whether a node has lately failed to finish a move. */
+    boolean isSlowNewcomer(String node) {
+        return slowNewcomers.includes(node, nowMillis);
     }
 
     /** Whether a shard's leader has left a member out of the group, which therefore gets no entries. */

@@ -63,6 +63,9 @@ final class PaperCluster {
     /** Survivors that have found that they lack a release. */
     final Set<String> disproven = new HashSet<>();
 
+    /** Nodes that are up, but finish no move. */
+    final Set<String> neverArriving = new HashSet<>();
+
     final Set<String> crowded = new HashSet<>();
     final Set<String> withoutSharedFiles = new HashSet<>();
 
@@ -175,6 +178,7 @@ final class PaperCluster {
     /** Lets a second pass, and says whether the planner changed anything. */
     boolean plan() {
         report((_, _) -> List.of());
+        nodeReports.watchMoves(state.topology());
         Optional<ControllerState> next = Planner.next(
                 state, nodeReports, committed(state.topology().roster().controller()));
         next.ifPresent(this::commit);
@@ -244,7 +248,7 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::history).toList(),
                 claims.stream().map(Agreement.Claim::sum).toList(),
                 stuckAt.getOrDefault(node, next - 1 - unsavedMinutes),
-                !restarted || unsavedMinutes == 0,
+                (!restarted || unsavedMinutes == 0) && !neverArriving.contains(node),
                 lacking.contains(shard) ? 1 : 0,
                 lacking.contains(shard) && withRemnants.contains(node),
                 null);
@@ -253,7 +257,7 @@ final class PaperCluster {
     private List<String> committed(Placement placement) {
         return placement.target().stream()
                         .anyMatch(node ->
-                                down.contains(node) && !placement.members().contains(node))
+                                (down.contains(node) || neverArriving.contains(node)) && !placement.members().contains(node))
                 ? placement.members()
                 : placement.target();
     }
