@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -254,8 +256,14 @@ class PlannerTest {
     @Test
     @KnownBug(ids = "T1", shownBy = "the busiest node's share over the idlest's")
     void noneOfAHundredNodesHasAQuarterMoreThanAnother() {
+        ofZonesOfOneSizeNoNodeHasAQuarterMoreThanAnother(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {99, 102})
+    void ofZonesOfOneSizeNoNodeHasAQuarterMoreThanAnother(int nodes) {
         PaperCluster cluster = new PaperCluster(3, 3);
-        IntStream.range(3, 100).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
+        IntStream.range(3, nodes).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
         cluster.settle();
 
         DoubleSummaryStatistics shares = ledgerShares(cluster.state.topology());
