@@ -66,6 +66,9 @@ final class StandInNode implements AutoCloseable {
 
     private synchronized void noteRelease() {
         View view = link.current();
+        if (view != null && view.progress().agreed() != null) {
+            link.reportSoon();
+        }
         if (view != null && view.progress().nextMinute() > nextMinute) {
             lagSeconds = Minutes.secondsSinceEnd(view.progress().nextMinute() - 1, System.currentTimeMillis());
             nextMinute = view.progress().nextMinute();
@@ -135,7 +138,7 @@ final class StandInNode implements AutoCloseable {
                 digests(shard + 1, next, over),
                 digests(0, next, over),
                 Collections.nCopies(Math.max(0, over + 1 - next), 0L),
-                next - 1,
+                view.progress().firstUnagreedMinute() - 1,
                 true,
                 0,
                 false,

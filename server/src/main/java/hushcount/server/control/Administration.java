@@ -204,7 +204,7 @@ record Administration(
         if (state.progress().halted()) {
             throw new Refusal(409, "The cluster is halted, and no ledger can mend that. Abandon the day.");
         }
-        int nextMinute = state.progress().nextMinute();
+        int nextMinute = state.progress().firstUnagreedMinute();
         // The copies that an earlier order has stopped cannot be examined, but each checks itself once it leads.
         // Only after a failed check is there something published that a node without a copy would fail on too.
         LedgerShard.Rescue failed = shard.awaitsProof(nextMinute)

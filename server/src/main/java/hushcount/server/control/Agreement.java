@@ -56,6 +56,17 @@ final class Agreement {
         return claims;
     }
 
+    /** Whether a quorum of a shard's copies have a publication on disk. */
+    static boolean isSaved(Topology topology, NodeReports nodeReports, Publication agreed, int shard) {
+        List<CounterCopy> savers = nodeReports.counterCopies(topology, shard).stream()
+                .filter(copy -> copy.durableMinute() >= agreed.minute())
+                .toList();
+        return claims(savers, agreed.minute()).stream()
+                        .filter(claim -> claim.digest() == agreed.digests().get(shard))
+                        .count()
+                >= quorum(topology, shard);
+    }
+
     static boolean mixHistories(List<Claim> claims) {
         return claims.stream().map(Claim::history).distinct().count() > 1;
     }

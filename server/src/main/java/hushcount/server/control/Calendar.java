@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.view.Publication;
+import java.util.stream.IntStream;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.server.identity.Genesis;
@@ -113,13 +115,26 @@ final class Calendar {
         return grown.with(old.withDays(old.firstMinute(), days));
     }
 
+    /** A release's first step, upon which the counters save it. */
+    static Optional<ControllerState> agree(ControllerState state, NodeReports nodeReports) {
+        Progress old = state.progress();
+        if (old.halted()
+                || old.agreed() != null
+                || state.schedule().day(Minutes.day(old.nextMinute())).isEmpty()) {
+            return Optional.empty();
+        }
+        return Agreement.next(state, nodeReports).map(agreed -> state.with(old.withAgreed(agreed)));
+    }
+
+    /** Its second step, once no single fault can lose it. */
     static Optional<ControllerState> publish(ControllerState state, NodeReports nodeReports) {
         Progress old = state.progress();
         int day = Minutes.day(old.nextMinute());
-        if (old.halted() || state.schedule().day(day).isEmpty()) {
-            return Optional.empty();
-        }
-        return Agreement.next(state, nodeReports).map(publication -> {
+        Optional<Publication> saved = Optional.ofNullable(old.agreed())
+                .filter(agreed -> !old.halted()
+                        && IntStream.range(0, agreed.counterShards())
+                                .allMatch(shard -> Agreement.isSaved(state.topology(), nodeReports, agreed, shard)));
+        return saved.map(publication -> {
             ControllerState next = state.with(new Progress(
                     publication,
                     publication.minute() + 1,
@@ -159,7 +174,8 @@ final class Calendar {
                 old.durableMinute(),
                 clock,
                 lostThrough,
-                old.without(Progress.Hold.LATE_START).holds());
+                old.without(Progress.Hold.LATE_START).holds(),
+ old.agreed());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + (1L << 32);
         Topology lost = state.topology();

@@ -100,6 +100,7 @@ final class ControllerLeader {
         } else if (lagMillis(now) < 0 && now.isPresent()) {
             lastOnTimeMillis = steadyMillis();
         }
+        log.commit(Calendar.agree(state(), nodeReports));
         clockWatch.observe(state(), steadyMillis());
         log.commit(Retention.erase(state(), nodeReports));
         if (now.isPresent()) {

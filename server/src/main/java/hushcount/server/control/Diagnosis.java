@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.view.Publication;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -76,6 +77,15 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "These ledger shards have not sealed the minute: most of their copies are down or waiting for the others, or their nodes' clocks disagree.",
                     unsealed,
                     "Bring their nodes back. If one cannot come back, run `hushcount admin declare-dead`. If two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
+                            + ABANDON + ".");
+        }
+        Publication agreed = progress.agreed();
+        if (agreed != null) {
+            return withheld(
+                    "Too few copies of these counter shards have the minute on disk.",
+                    counters(shard -> shard < agreed.counterShards()
+                            && !Agreement.isSaved(state.topology(), nodeReports, agreed, shard)),
+                    "Bring their nodes back or make room on their disks, and see the problems listed. If every copy of a shard is gone for good, run "
                             + ABANDON + ".");
         }
         List<String> disputed = counters(shard -> disputed(shard, minute));

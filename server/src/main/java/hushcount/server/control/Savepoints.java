@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Earlier publications, at which an abandoned day can end. A copy serves its day only if it reaches the day's last publication, so
- * one that lost the newest release before saving it would else take the whole day with it.
+ * the third copy, which a release does not wait for, would else be of no use once the other two are lost.
  *
  * @param saved the newest that every sound copy is known to have had on disk
  * @param awaited a later one, which takes its place when they have
@@ -103,6 +103,7 @@ record Savepoints(@Nullable Publication saved, @Nullable Publication awaited) {
                         old.durableMinute(),
                         old.testClockMillis(),
                         old.accountedMinute(),
-                        old.holds()));
+                        old.holds(),
+ null));
     }
 }

@@ -91,7 +91,7 @@ public final class SurvivorCheck {
         boolean endsEarly = own.appliedIndex() == own.lastIndex()
                 && nodeReports
                         .ledger(survivor, shard.id())
-                        .filter(copy -> copy.sealedMinute() < state.progress().nextMinute() - 1)
+                        .filter(copy -> copy.sealedMinute() < state.progress().firstUnagreedMinute() - 1)
                         .isPresent();
         if (own.lastIndex() < 0
                 || (told.isEmpty() && endsEarly)
@@ -122,7 +122,7 @@ public final class SurvivorCheck {
     }
 
     private List<CopyReport> hear(ControllerState state, NodeReports nodeReports, LedgerShard shard) {
-        byte[] question = Json.write(new Question(shard.id(), state.progress().nextMinute()));
+        byte[] question = Json.write(new Question(shard.id(), state.progress().firstUnagreedMinute()));
         Stream<String> counting = state.topology().roster().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> nodeReports
@@ -147,7 +147,7 @@ public final class SurvivorCheck {
                 copy.map(ReplicaStatus::lastIndex).orElse(-1L),
                 copy.map(ReplicaStatus::appliedIndex).orElse(-1L),
                 Optional.ofNullable(views.current())
-                        .filter(view -> view.progress().nextMinute() == question.nextMinute())
+                        .filter(view -> view.progress().firstUnagreedMinute() == question.nextMinute())
                         .flatMap(counter::publishedCursors)
                         .map(all -> all.stream()
                                 .filter(cursor -> cursor.shard() == question.shard())

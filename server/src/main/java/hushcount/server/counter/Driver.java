@@ -100,7 +100,7 @@ final class Driver implements AutoCloseable {
         } else {
             feedAndAdvance(held, arrivals, view);
         }
-        ReleasePause releasePause = ReleasePause.ofCounting(env.currentTimeMillis());
+        ReleasePause releasePause = new ReleasePause(env.currentTimeMillis());
         boolean wasInLull = inLull;
         pulls.renew(awake(held, releasePause), arrivals);
         if (wasInLull && !inLull) {

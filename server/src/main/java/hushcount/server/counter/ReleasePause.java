@@ -5,23 +5,14 @@ import java.time.Duration;
 
 /**
  * The first second of a minute, in which the last one's release is agreed and its charts are asked for. A copy that has
- * closed that minute leaves the processor to them: it takes no rows, writes no run and saves nothing. A copy that is
+ * closed that minute leaves the processor to them: it takes no rows. A copy that is
  * catching up does not wait, nor does one on a test clock.
  */
-record ReleasePause(long nowMillis, long millis) {
+record ReleasePause(long nowMillis) {
     private static final long MILLIS = 1000;
 
-    static ReleasePause ofCounting(long nowMillis) {
-        return new ReleasePause(nowMillis, MILLIS);
-    }
-
-    /** It leaves the counting thread time to write the runs, which the savers would otherwise do side by side. */
-    static ReleasePause ofSaving(long nowMillis) {
-        return new ReleasePause(nowMillis, 2 * MILLIS);
-    }
-
     Duration left() {
-        return Duration.ofMillis(Math.max(0, Minutes.startMillis(Minutes.of(nowMillis)) + millis - nowMillis));
+        return Duration.ofMillis(Math.max(0, Minutes.startMillis(Minutes.of(nowMillis)) + MILLIS - nowMillis));
     }
 
     boolean follows(int closedMinute) {

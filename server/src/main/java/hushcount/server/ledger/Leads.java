@@ -75,7 +75,7 @@ final class Leads implements AutoCloseable {
     void tend(View view) throws IOException {
         for (Copy copy : copies.values()) {
             copy.compareRules(openDays);
-            copy.checkRescue(view.progress().nextMinute());
+            copy.checkRescue(view.progress().firstUnagreedMinute());
             // Followers ask for orders too, so that the clocks are sampled already when one of them takes over.
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {

@@ -187,7 +187,7 @@ final class LedgerReplicas {
             groups.remove((long) shard.splitChild());
             if (shard.placement().heldBy(self)) {
                 groups.remove((long) shard.id());
-            } else if (shard.awaitsProof(view.progress().nextMinute())) {
+            } else if (shard.awaitsProof(view.progress().firstUnagreedMinute())) {
                 groups.remove((long) shard.id());
                 if (copies.containsKey(shard.id())) {
                     leaving.computeIfAbsent(shard.id(), id -> beginLeaving(id, true));

@@ -38,7 +38,7 @@ public record LedgerShard(
      *
      * @param serial tells one order from the next, so that the survivor obeys each once
      * @param published null if no release holds anything of this shard yet, or no counter has come as far
-     * @param nextMinute the first that was not published when the order was given; 0 before stored format 3
+     * @param nextMinute the first that was not agreed when the order was given; 0 before stored format 3
      */
     public record Rescue(
             String survivor,

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param testClockMillis the time on a test cluster; 0 on the real clock
  * @param lostThroughMinute if this is after {@code published}, later releases once existed and were lost in a rollback
  * @param holds why no day that has a plan may go on; none in stored format 1
+ * @param agreed the next publication, which counters may save and no reader sees until they have; null while there is none
  */
 public record Progress(
         @Nullable Publication published,
@@ -22,7 +23,8 @@ public record Progress(
         int durableMinute,
         long testClockMillis,
         int lostThroughMinute,
-        List<Hold> holds) {
+        List<Hold> holds,
+        @Nullable Publication agreed) {
     public enum Hold {
         /** The controller's folders are copies, and the originals may have used any secret that they hold. */
         COPIED,
@@ -44,7 +46,16 @@ public record Progress(
             int durableMinute,
             long testClockMillis,
             int lostThroughMinute) {
-        this(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, List.of());
+        this(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, List.of(), null);
+    }
+
+    /** A counter's log takes nothing back, so the ledgers' history before this minute must stand. */
+    public int firstUnagreedMinute() {
+        return agreed == null ? nextMinute : agreed.minute() + 1;
+    }
+
+    public Progress withAgreed(Publication next) {
+        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, holds, next);
     }
 
     /** The budget cannot be guaranteed: ledgers must take no events until the operator has acted. */
@@ -86,7 +97,7 @@ public record Progress(
     }
 
     public Progress withTestClock(long millis) {
-        return new Progress(published, nextMinute, durableMinute, millis, lostThroughMinute, holds);
+        return new Progress(published, nextMinute, durableMinute, millis, lostThroughMinute, holds, agreed);
     }
 
     public Progress with(Hold hold) {
@@ -98,7 +109,7 @@ public record Progress(
     }
 
     private Progress withHolds(Stream<Hold> changed) {
-        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList());
+        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList(), agreed);
     }
 
     private int publishedMinute() {

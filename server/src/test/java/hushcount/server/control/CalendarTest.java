@@ -303,9 +303,7 @@ class CalendarTest {
     }
 
     private boolean publish() {
-        Optional<ControllerState> next = Calendar.publish(cluster.state, cluster.nodeReports);
-        next.ifPresent(cluster::commit);
-        return next.isPresent();
+        return cluster.publish();
     }
 
     private static List<Claim> claims(int minutes, long content, long history) {

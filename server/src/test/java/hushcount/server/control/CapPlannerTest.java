@@ -62,7 +62,7 @@ class CapPlannerTest {
         while (cluster.state.progress().nextMinute() < end) {
             int left = end - cluster.state.progress().nextMinute();
             cluster.report((_, _) -> Collections.nCopies(left, new Agreement.Claim(1, 0, 0)));
-            cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+            assertThat(cluster.publish()).isTrue();
         }
     }
 

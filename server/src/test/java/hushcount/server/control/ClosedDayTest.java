@@ -172,7 +172,7 @@ class ClosedDayTest {
         while (cluster.state.progress().nextMinute() <= minute) {
             int minutes = Math.min(60, now - cluster.state.progress().nextMinute());
             cluster.report((_, shard) -> Collections.nCopies(minutes, new Agreement.Claim(shard, 0, 0)));
-            cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+            assertThat(cluster.publish()).isTrue();
         }
     }
 

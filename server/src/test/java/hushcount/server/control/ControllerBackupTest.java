@@ -79,7 +79,7 @@ class ControllerBackupTest {
         ControllerBackup backup = backUp();
         recreateAtNoonOf(0);
         cluster.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
-        cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+        assertThat(cluster.publish()).isTrue();
         restore(backup);
         assertThat(cluster.state.progress().halted()).isTrue();
         assertThat(epsilonsThrough(0)).containsExactly(2.0, 2.0);

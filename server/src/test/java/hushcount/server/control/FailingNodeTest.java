@@ -36,16 +36,16 @@ class FailingNodeTest {
 
     @Test
     void rowsStayUntilTwoCopiesHaveThem() {
+        publishAndReport();
         cluster.stuckAt.put("n3", FIRST_MINUTE - 1);
         cluster.stuckAt.put("n4", FIRST_MINUTE - 1);
-        publishAndReport();
         outwaitStragglers();
         assertThat(Agreement.durableMinute(cluster.state, cluster.nodeReports)).isEqualTo(FIRST_MINUTE - 1);
     }
 
     private void publishAndReport() {
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
-        cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+        assertThat(cluster.publish()).isTrue();
         cluster.report((_, _) -> List.of());
     }
 

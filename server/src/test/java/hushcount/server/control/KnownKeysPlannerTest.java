@@ -44,7 +44,7 @@ class KnownKeysPlannerTest {
         while (cluster.state.progress().nextMinute() <= minute) {
             int left = minute + 1 - cluster.state.progress().nextMinute();
             cluster.report((_, _) -> Collections.nCopies(left, new Agreement.Claim(1, 0, 0)));
-            cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+            assertThat(cluster.publish()).isTrue();
         }
     }
 

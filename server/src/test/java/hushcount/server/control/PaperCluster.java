@@ -86,6 +86,7 @@ final class PaperCluster {
     /** The nodes have lost what they had in memory, and no ledger has applied its log again. */
     boolean restarted;
 
+    private BiFunction<String, Integer, List<Agreement.Claim>> lastClaims = (_, _) -> List.of();
     private long millis;
     private int secretsDrawn;
 
@@ -145,6 +146,20 @@ final class PaperCluster {
     /** Every live node reports, after a second. Counters have closed as many minutes as the claims give digests. */
     void report(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
         millis += 1000;
+        lastClaims = claims;
+        hearAll(claims);
+    }
+
+    /** Takes both steps of a release of what was last reported, and says whether there was one. */
+    boolean publish() {
+        Calendar.agree(state, nodeReports).ifPresent(this::commit);
+        hearAll(lastClaims);
+        Optional<ControllerState> next = Calendar.publish(state, nodeReports);
+        next.ifPresent(this::commit);
+        return next.isPresent();
+    }
+
+    private void hearAll(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
         Topology topology = state.topology();
         nodeReports.advance(millis, topology.roster());
         for (NodeAddress address : topology.roster().nodes()) {
@@ -247,7 +262,7 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::digest).toList(),
                 claims.stream().map(Agreement.Claim::history).toList(),
                 claims.stream().map(Agreement.Claim::sum).toList(),
-                stuckAt.getOrDefault(node, next - 1 - unsavedMinutes),
+                stuckAt.getOrDefault(node, state.progress().firstUnagreedMinute() - 1 - unsavedMinutes),
                 (!restarted || unsavedMinutes == 0) && !neverArriving.contains(node),
                 lacking.contains(shard) ? 1 : 0,
                 lacking.contains(shard) && withRemnants.contains(node),

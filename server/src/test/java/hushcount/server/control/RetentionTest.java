@@ -63,13 +63,13 @@ class RetentionTest {
     @Test
     void anExpiredDayIsUnreadableAtOnceButStaysUntilTheCountersHaveSavedALaterOne() {
         publishUntil(midnight(1));
-        cluster.unsavedMinutes = 2 * Minutes.PER_DAY;
+        cluster.stuckAt.put("n3", FIRST_MINUTE);
         publishUntil(midnight(2));
         assertThat(standing(FIRST_MINUTE)).isEqualTo(Unreadable.PAST_RETENTION);
         assertThat(storedDays()).containsExactly(0, 1, 2);
         assertThat(cluster.state.schedule().firstStoredDay()).isEqualTo(FIRST_DAY);
 
-        cluster.unsavedMinutes = Minutes.PER_DAY - 1;
+        cluster.stuckAt.put("n3", midnight(1));
         cluster.report((_, _) -> List.of());
         erase();
         assertThat(storedDays()).containsExactly(1, 2);
@@ -91,7 +91,7 @@ class RetentionTest {
         while (cluster.state.progress().nextMinute() < minute) {
             int minutes = Math.min(120, minute - cluster.state.progress().nextMinute());
             cluster.report((_, shard) -> Collections.nCopies(minutes, new Claim(shard, 0, 0)));
-            cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+            assertThat(cluster.publish()).isTrue();
             erase();
         }
     }

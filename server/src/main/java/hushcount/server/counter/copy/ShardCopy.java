@@ -172,9 +172,9 @@ public final class ShardCopy {
                 trouble == null ? store.saveFailure() : trouble);
     }
 
-    /** Where the ledgers' streams stood at the end of the minute before the view's next, if this copy can vouch. */
+    /** Where the ledgers' streams stood at the end of the newest agreed minute, if this copy can vouch. */
     public synchronized Optional<List<Cursor>> publishedCursors(View view) {
-        int minute = view.progress().nextMinute() - 1;
+        int minute = view.progress().firstUnagreedMinute() - 1;
         if (!followsLedgersOf(view) || faults.distrusted()) {
             return Optional.empty();
         }
@@ -290,7 +290,7 @@ public final class ShardCopy {
         Match match = day.compare(view);
         int minute = day.proof(view).map(Publication::minute).orElse(0);
         if (match == Match.DIFFERENT) {
-            ordered = faults.differs(minute);
+            ordered = faults.differs(day.lastSavableMinute(view));
         } else if (match == Match.SAME) {
             faults.matched(minute);
             if (minute == Minutes.lastOf(day.identity().day())) {

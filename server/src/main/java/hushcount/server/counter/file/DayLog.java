@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open day's file. It holds published minutes only, and only grows, so any prefix of it is an older checkpoint. It
+ * An open day's file. It holds agreed minutes only, and only grows, so any prefix of it is an older checkpoint. It
  * is written with ordinary writes, read through a mapping, and keeps no file descriptor between checkpoints.
  */
 public final class DayLog implements AutoCloseable {
