@@ -1,5 +1,9 @@
 package hushcount.simulation;
 
+import hushcount.server.admin.Refusal;
+import hushcount.server.raft.ReplicaStatus;
+import java.util.stream.Stream;
+import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.NodeAddress;
@@ -19,8 +23,8 @@ public enum Disaster {
         @Override
         void strike(Stage stage) throws InterruptedException {
             Cluster cluster = stage.cluster();
-            View view = cluster.freshView();
             List<SimulatedNode> victims = stage.shuffled().subList(0, 2);
+            View view = awaitSealsInEveryLog(cluster);
             victims.forEach(SimulatedNode::kill);
             stage.workload().mayLoseFrom(view.progress().nextMinute());
             stage.interrupt(victims, node -> node.deleteData(path -> !path.startsWith(CONTROLLER_FILES)));
@@ -78,6 +82,30 @@ public enum Disaster {
 
     /** Strikes a settled cluster, and returns once the operator has done all that is needed. */
     abstract void strike(Stage stage) throws InterruptedException;
+
+    /** A copy that was cut off a moment ago may lack a released minute, and would rightly be refused as a survivor. */
+    private static View awaitSealsInEveryLog(Cluster cluster) throws InterruptedException {
+        while (true) {
+            View view = cluster.freshView();
+            for (LedgerShard shard : view.topology().ledgers()) {
+                long applied = cluster.insist("ledger " + shard.id(), () -> copies(cluster, shard)
+                        .mapToLong(ReplicaStatus::appliedIndex)
+                        .max()
+                        .orElse(0));
+                cluster.insist("ledger " + shard.id(), () -> Optional.of(shard)
+                        .filter(_ -> copies(cluster, shard).allMatch(copy -> copy.lastIndex() >= applied))
+                        .orElseThrow(() -> new Refusal(503, "a copy lags")));
+            }
+            if (cluster.freshView().progress().firstUnagreedMinute() == view.progress().firstUnagreedMinute()) {
+                return view;
+            }
+        }
+    }
+
+    private static Stream<ReplicaStatus> copies(Cluster cluster, LedgerShard shard) {
+        return shard.placement().members().stream()
+                .flatMap(node -> cluster.named(node).ask(api -> api.services().ledger.replicaStatus(shard.id())).stream());
+    }
 
     private static void abandon(Stage stage, int firstLost) throws InterruptedException {
         Cluster cluster = stage.cluster();

@@ -79,16 +79,25 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
 
     private Placement settle(int counterShard, Placement placement, Mover mover) {
         List<String> successors = placement.arriving().isEmpty() ? placement.target() : placement.arriving();
-        if (complete(counterShard, successors)) {
+        boolean saved = successors.stream().allMatch(node -> hasSavedAllReleases(counterShard, node));
+        if (saved && complete(counterShard, successors)) {
             return Placement.on(placement.target());
         }
-        if (successors.stream().allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node))) {
+        if (saved && successors.stream().allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node))) {
             Stream<String> awaited = placement.leaving().stream().filter(node -> mayHoldMore(counterShard, node));
             return new Placement(
                     Stream.concat(placement.target().stream(), awaited).toList(), placement.target());
         }
         List<String> stuck = mover.stuckArrivals(placement, cargo(placement));
         return stuck.isEmpty() ? placement : callOff(counterShard, placement, stuck);
+    }
+
+    /** The copy that it replaces may be one of the two that have the newest on disk. */
+    private boolean hasSavedAllReleases(int counterShard, String node) {
+        return nodeReports
+                .counter(node, counterShard)
+                .filter(copy -> copy.durableMinute() >= copy.firstMinute() - 1)
+                .isPresent();
     }
 
     /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */

@@ -74,6 +74,20 @@ class SavedReleaseTest {
         assertThat(rescued.rescue().nextMinute()).isEqualTo(AGREED + 1);
     }
 
+    @Test
+    void aCopyIsNotReplacedByOneThatHasItOnlyInMemory() {
+        cluster.stuckAt.clear();
+        assertThat(publishes()).isTrue();
+        cluster.stuckAt.put("n4", FIRST_MINUTE);
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.settle();
+        assertThat(cluster.state.topology().counters()).noneMatch(placement -> placement.members().contains("n4"));
+
+        cluster.stuckAt.clear();
+        cluster.settle();
+        assertThat(cluster.state.topology().counters()).anyMatch(placement -> placement.members().contains("n4"));
+    }
+
     private boolean publishes() {
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
         return cluster.publish();

@@ -1,6 +1,7 @@
 package hushcount.server.counter.copy;
 
 import hushcount.privacy.Salts;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -66,11 +67,14 @@ final class LiveDay implements AutoCloseable {
         return Match.of(stamps.stream().findFirst(), digest);
     }
 
+    /** With the newest publication. A day that differs from the one to come is wrong too. */
     Match compare(View view) {
-        return proof(view)
-                .map(proof ->
-                        compare(proof.minute(), proof.digests().get(identity().shard())))
-                .orElse(Match.UNKNOWN);
+        return compare(agreed(view)) == Match.DIFFERENT ? Match.DIFFERENT : compare(proof(view));
+    }
+
+    /** The newest minute of this day that is agreed or published; 0 if none. */
+    int lastSavableMinute(View view) {
+        return agreed(view).or(() -> proof(view)).map(Publication::minute).orElse(0);
     }
 
     Optional<Salts> saltsThrough(Publication published) {
@@ -100,7 +104,7 @@ final class LiveDay implements AutoCloseable {
         return releasedMinute(view) > get(DayTally::savedMinute);
     }
 
-    /** Saves the closed minutes that are published, unless they differ from the release. One thread at a time. */
+    /** Saves the closed minutes that are agreed, unless they differ from the release. One thread at a time. */
     void save(View view) throws IOException {
         int through = releasedMinute(view);
         while (through > get(DayTally::savedMinute) && compare(view) != Match.DIFFERENT) {
@@ -118,8 +122,19 @@ final class LiveDay implements AutoCloseable {
         });
     }
 
-    /** The last minute that is both closed here and published. */
+    private Optional<Publication> agreed(View view) {
+        return Optional.ofNullable(view.progress().agreed())
+                .filter(agreed -> Minutes.day(agreed.minute()) == identity().day()
+                        && identity().shard() < agreed.counterShards());
+    }
+
+    private Match compare(Optional<Publication> release) {
+        return release.map(proof -> compare(proof.minute(), proof.digests().get(identity().shard())))
+                .orElse(Match.UNKNOWN);
+    }
+
+    /** The last minute that is both closed here and agreed. */
     private int releasedMinute(View view) {
-        return Math.min(proof(view).map(Publication::minute).orElse(0), get(DayTally::closedMinute));
+        return Math.min(lastSavableMinute(view), get(DayTally::closedMinute));
     }
 }
