@@ -14,6 +14,9 @@ No time limit or margin was loosened, no seed was swapped for another, and no te
 | `Saboteur`, `Volume` | Data moves to and from the volumes one node at a time. | As strict: power still fails on all victims at once, and they restart on those disks. | L16 |
 | The simulation's `Producers` | Without cells it asks any node for the route. | Changed after a seed failed, and easier, but the old model was wrong: the real client already did this. | H27 |
 | `PlannerTest` | The dead nodes are those leaving, not all the members. | As strict on keeping them; further members are now allowed, as the fix requires. | L11 |
+| `CapPlannerTest`, `KnownKeysPlannerTest` | A plan gives up from 23:50, not from 23:00. The slow catch-up runs on the real clock, and must end in 10 s, not 300. | Not yet checked. The old tests demanded the bug. | N11, H17 |
+| `SavepointsTest`, `FailingNodeTest`, `RetentionTest`, `ControllerLeaderTest` | Releases take two steps, so two copies save before the others stand still. L25's case moved to `SavedReleaseTest`. | Not yet checked. | L25 |
+| The simulation's `TWO_COPIES_LOST` | It strikes once every copy's log has the released minutes. | Not yet checked. Changed after seed 46 failed: its survivor had been cut off until just before, lacked a release, and was rightly refused. Later events can still be lost. | L25 |
 | `ControllerLeaderTest` | One copy beside a silent node is a hold, not a failed start. | As strict: nothing may be published meanwhile. | Not as a test's change |
 | `WitnessTest` | Witnesses are founded first; one that does not vouch now records minutes. | As strict: nothing vouches that did not. | Not as a test's change |
 | `counter/Expect` | Demands the rows of keys that were hidden earlier. | Stricter. | A5 |

@@ -7,6 +7,7 @@ Seen on real machines, where a shard had no leader for 290 s. A model that teste
 **Fix.** The present members are seen to first: a dead one is left out, and one that stays is taken back, before the move goes on. Any other change or hand-over calls off the one under way. Ratis has no call for that, so the leader stops
 reporting the newcomer's answers, and Ratis gives up after 1.9 s, which was 8.4 s. The newcomer keeps what it has copied.
 
-**Not fixed.** The controller does not give up a move whose newcomer is stuck. It holds up nothing else in the group, and draining that node ends it.
+**Giving up.** The controller calls off a move that has lasted ten minutes, unless the copy has nowhere else to be, and passes that node over for as long (`SlowNewcomers`).
+Each further try gets twice the time, so a node that is only slow is filled in the end. The cost is that its first try may be wasted.
 
-**Tests.** `MembersTest.aStuckNewcomerHoldsUpNeitherAShrinkNorAReturn`, and four rows of `VoterRuleTest`.
+**Tests.** `MembersTest.aStuckNewcomerHoldsUpNeitherAShrinkNorAReturn`, four rows of `VoterRuleTest`, and `SlowNewcomersTest`.

@@ -1,13 +1,17 @@
-# L25: a minute is published before any counter has it on disk
+# L25: a minute was published before any counter had it on disk
 
 **Found by** reading. A model that tested the operator's tools then showed it, with worse effects: see [L29](L29.md).
 
-**What it takes.** A published minute's rows are on the disks of a majority of each ledger, and stay there until two copies of each counter shard have saved it. So no one further
-fault loses it. Every counter copy of a shard must restart within the seconds before its checkpoint, and a ledger must also lose the two disks that had the rows, or its majority together with the controller's.
+**How it showed.** After a power cut in the seconds before the checkpoint, a ledger that had lost its majority took the newest releases with it.
 
-**Fixed in part.** The loss is now that of the unsaved releases alone, where it was the whole day's, and `abandon-day` no longer brings it about when no disk is lost.
+**Cause.** A counter's log takes nothing back, so counters saved only published minutes.
 
-**Not done.** Publishing only what is saved would end it. Counters write only published minutes, since a log cannot take back a minute that an abandonment or a rescue drops.
-So it needs a second step in the controller, between agreed and shown, which every reader of the progress must tell apart, and it puts a checkpoint into each release's lag. That was not attempted.
+**Fix.** A release has two steps. The controller logs the digests as *agreed*, the counters save up to them, and it publishes once two copies of every shard report that.
+An abandonment drops an agreed minute, which nobody has seen. A ledger's survivor must have it, since a counter may have saved it.
+A twin: a move ended, and the old copy was deleted, when the newcomer had the releases only in memory.
 
-**Tests.** Those of L29.
+**Cost.** A checkpoint and a second entry of the controller are in each release's lag. Three nodes on a test clock, with 1,000 keys, on a busy machine: from the end of a minute until `latest` showed it,
+the median of 50 minutes rose from 104 to 161 ms. It grows with a minute's changed keys, and was not measured at full size.
+If two copies of a shard cannot write, releases are withheld at once.
+
+**Tests.** `SavedReleaseTest`.

@@ -6,10 +6,12 @@
 
 **Cause.** Only the controller's diagnosis listed refused callers, and there was no controller.
 
-**Fix.** A node's own findings name them too. The states `silent` and `up` around a change of leader, reported with this bug, are not touched by it.
+**Fix.** A node's own findings name them too.
+
+**Also reported:** a new leader called running nodes `silent`, since it had not heard them yet. For its first three heartbeats they are now `unknown`, and no problem is listed of them or their shards.
 
 **Cost.** None.
 
-**Tests.** `NodeOrdersIT.aNodeWithoutAControllerNamesThePeerOfAnotherRelease`.
+**Tests.** `NodeOrdersIT.aNodeWithoutAControllerNamesThePeerOfAnotherRelease`, `NewLeaderStatusTest`.
 
 The script that showed it now publishes a minute before the upgrade. Without that it meets the halt that [N1](N1.md) names as a cost.
