@@ -1,12 +1,10 @@
 package hushcount.simulation;
 
-import hushcount.server.admin.Refusal;
-import hushcount.server.raft.ReplicaStatus;
-import java.util.stream.Stream;
-import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.View;
 import hushcount.simulation.disk.Disk;
@@ -15,6 +13,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What stops releases until the operator takes one of the ways out in docs/operations.md. It needs a test clock. */
 public enum Disaster {
@@ -88,15 +88,20 @@ public enum Disaster {
         while (true) {
             View view = cluster.freshView();
             for (LedgerShard shard : view.topology().ledgers()) {
-                long applied = cluster.insist("ledger " + shard.id(), () -> copies(cluster, shard)
-                        .mapToLong(ReplicaStatus::appliedIndex)
-                        .max()
-                        .orElse(0));
-                cluster.insist("ledger " + shard.id(), () -> Optional.of(shard)
-                        .filter(_ -> copies(cluster, shard).allMatch(copy -> copy.lastIndex() >= applied))
-                        .orElseThrow(() -> new Refusal(503, "a copy lags")));
+                long applied = cluster.insist(
+                        "ledger " + shard.id(),
+                        () -> copies(cluster, shard)
+                                .mapToLong(ReplicaStatus::appliedIndex)
+                                .max()
+                                .orElse(0));
+                cluster.insist(
+                        "ledger " + shard.id(),
+                        () -> Optional.of(shard)
+                                .filter(_ -> copies(cluster, shard).allMatch(copy -> copy.lastIndex() >= applied))
+                                .orElseThrow(() -> new Refusal(503, "a copy lags")));
             }
-            if (cluster.freshView().progress().firstUnagreedMinute() == view.progress().firstUnagreedMinute()) {
+            if (cluster.freshView().progress().firstUnagreedMinute()
+                    == view.progress().firstUnagreedMinute()) {
                 return view;
             }
         }
@@ -104,7 +109,8 @@ public enum Disaster {
 
     private static Stream<ReplicaStatus> copies(Cluster cluster, LedgerShard shard) {
         return shard.placement().members().stream()
-                .flatMap(node -> cluster.named(node).ask(api -> api.services().ledger.replicaStatus(shard.id())).stream());
+                .flatMap(node ->
+                        cluster.named(node).ask(api -> api.services().ledger.replicaStatus(shard.id())).stream());
     }
 
     private static void abandon(Stage stage, int firstLost) throws InterruptedException {

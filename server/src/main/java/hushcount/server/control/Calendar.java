@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.view.Publication;
-import java.util.stream.IntStream;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.server.identity.Genesis;
@@ -11,6 +9,7 @@ import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.SpentBudget;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The life of a cluster's days: creation, frozen plans, publication, and the two ways in which a day can end. */
@@ -175,7 +175,7 @@ final class Calendar {
                 clock,
                 lostThrough,
                 old.without(Progress.Hold.LATE_START).holds(),
- old.agreed());
+                old.agreed());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + (1L << 32);
         Topology lost = state.topology();

@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.view.Publication;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -11,6 +10,7 @@ import hushcount.server.admin.Status.Withheld;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Topology;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -199,7 +199,8 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private Stream<String> lostDays() {
         Topology topology = state.topology();
-        IntPredicate lacksDays = shard -> nodeReports.lacksDaysEverywhere(topology, shard) && isKnown(topology.counters().get(shard));
+        IntPredicate lacksDays = shard -> nodeReports.lacksDaysEverywhere(topology, shard)
+                && isKnown(topology.counters().get(shard));
         List<String> shards = counters(lacksDays);
         boolean mayBeOnSilentNode = IntStream.range(0, topology.counters().size())
                 .filter(lacksDays)
@@ -272,7 +273,8 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             + ": its disk has completed no write for a minute, so its copies go to other nodes; replace the disk");
         }
         if (nodeReports.isSlowNewcomer(node)) {
-            problems.add(node + " has not finished taking a copy in time, so moves pass it over for a while; see its log");
+            problems.add(
+                    node + " has not finished taking a copy in time, so moves pass it over for a while; see its log");
         }
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");

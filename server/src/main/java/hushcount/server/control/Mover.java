@@ -126,7 +126,8 @@ final class Mover {
     /** Whether the copy could stay where it is, or go to a node that is not slow. If not, a slow one is its best hope. */
     private boolean hasOtherHome(Placement placement, Cargo cargo) {
         return placement.leaving().stream().anyMatch(unwanted.negate())
-                || loads.best(placement.holders(), node -> isWelcome(node, cargo)).isPresent();
+                || loads.best(placement.holders(), node -> isWelcome(node, cargo))
+                        .isPresent();
     }
 
     /** Whether only a lack of room keeps an unwanted member from being replaced. */

@@ -104,6 +104,6 @@ record Savepoints(@Nullable Publication saved, @Nullable Publication awaited) {
                         old.testClockMillis(),
                         old.accountedMinute(),
                         old.holds(),
- null));
+                        null));
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.counter.copy.ShardCopy;
@@ -10,6 +9,7 @@ import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +65,8 @@ final class Checkpointer implements AutoCloseable {
         if (unsaved.isEmpty()) {
             return REST;
         }
-        Optional<IOException> failure = lanes.tryEach(unsaved, copy -> copy.store().save(view));
+        Optional<IOException> failure =
+                lanes.tryEach(unsaved, copy -> copy.store().save(view));
         views.reportSoon();
         onChange.run();
         failure.ifPresent(e -> LOG.warn("Counters cannot write checkpoints, and will try again: {}", e.toString()));

@@ -109,7 +109,8 @@ public record Progress(
     }
 
     private Progress withHolds(Stream<Hold> changed) {
-        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList(), agreed);
+        return new Progress(
+                published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList(), agreed);
     }
 
     private int publishedMinute() {

@@ -313,8 +313,13 @@ class ControllerLeaderTest implements Peers {
                 roster);
     }
 
-    /** Every counter reports that it has closed the next minute. */
+    /** Every counter reports that it has closed the next minute, and then that it has saved what was agreed. */
     private void closeMinute() throws Exception {
+        report();
+        report();
+    }
+
+    private void report() throws Exception {
         paper.state = replica.machine.state();
         paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
         leadership.step(NODES.stream()

@@ -1,9 +1,9 @@
 package hushcount.server.control;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.Status.NodeStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NewLeaderStatusTest {

@@ -271,8 +271,8 @@ final class PaperCluster {
 
     private List<String> committed(Placement placement) {
         return placement.target().stream()
-                        .anyMatch(node ->
-                                (down.contains(node) || neverArriving.contains(node)) && !placement.members().contains(node))
+                        .anyMatch(node -> (down.contains(node) || neverArriving.contains(node))
+                                && !placement.members().contains(node))
                 ? placement.members()
                 : placement.target();
     }

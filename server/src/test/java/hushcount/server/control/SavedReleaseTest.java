@@ -81,11 +81,13 @@ class SavedReleaseTest {
         cluster.stuckAt.put("n4", FIRST_MINUTE);
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
         cluster.settle();
-        assertThat(cluster.state.topology().counters()).noneMatch(placement -> placement.members().contains("n4"));
+        assertThat(cluster.state.topology().counters())
+                .noneMatch(placement -> placement.members().contains("n4"));
 
         cluster.stuckAt.clear();
         cluster.settle();
-        assertThat(cluster.state.topology().counters()).anyMatch(placement -> placement.members().contains("n4"));
+        assertThat(cluster.state.topology().counters())
+                .anyMatch(placement -> placement.members().contains("n4"));
     }
 
     private boolean publishes() {

@@ -32,7 +32,8 @@ class SlowNewcomersTest {
         assertThat(cluster.placements()).anyMatch(placement -> placement.heldBy("n4"));
         cluster.neverArriving.clear();
         cluster.settle();
-        assertThat(cluster.placements()).anyMatch(placement -> placement.members().contains("n4"));
+        assertThat(cluster.placements())
+                .anyMatch(placement -> placement.members().contains("n4"));
     }
 
     @Test
@@ -44,9 +45,7 @@ class SlowNewcomersTest {
 
         add(4);
         cluster.settle();
-        assertThat(cluster.placements())
-                .flatMap(Placement::holders)
-                .containsOnly("n2", "n3", "n5");
+        assertThat(cluster.placements()).flatMap(Placement::holders).containsOnly("n2", "n3", "n5");
     }
 
     private void add(int index) {

@@ -1,7 +1,7 @@
 package hushcount.server.counter.copy;
 
-import hushcount.privacy.Salts;
 import hushcount.formats.Minutes;
+import hushcount.privacy.Salts;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -129,7 +129,8 @@ final class LiveDay implements AutoCloseable {
     }
 
     private Match compare(Optional<Publication> release) {
-        return release.map(proof -> compare(proof.minute(), proof.digests().get(identity().shard())))
+        return release.map(proof ->
+                        compare(proof.minute(), proof.digests().get(identity().shard())))
                 .orElse(Match.UNKNOWN);
     }
 
