@@ -10,6 +10,7 @@ import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
+import hushcount.server.read.RowLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -83,7 +84,9 @@ final class KeyFile {
                 .filter(column -> columns.contains(column) && !renamed.containsKey(column))
                 .toList();
         ArrayNode keys = Json.MAPPER.createArrayNode();
-        for (List<String> values : read(EventLayout.ofFields(columns, stored, renamed), columns.size(), day)) {
+        EventLayout layout = EventLayout.ofFields(
+                columns, stored, renamed, field -> RowLayout.fieldColumn(field).name());
+        for (List<String> values : read(layout, columns.size(), day)) {
             ObjectNode each = keys.addObject();
             shared.forEach(each::put);
             for (int column = 0; column < columns.size(); column++) {

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Which fields to take from each record, and where the input keeps them. */
 public final class EventLayout {
@@ -70,13 +72,21 @@ public final class EventLayout {
      * @param optional those of the fields that are free text, and empty where a record lacks them
      */
     public static EventLayout ofFields(List<String> fields, List<String> optional, Map<String, String> renamed) {
+        return ofFields(fields, optional, renamed, field -> field);
+    }
+
+    /** The same, but a field that is not renamed is first sought under the name that answers give it. */
+    public static EventLayout ofFields(
+            List<String> fields, List<String> optional, Map<String, String> renamed, UnaryOperator<String> inAnswers) {
         Map<String, List<String>> names = new HashMap<>();
+        fields.forEach(field -> names.put(
+                field, Stream.of(inAnswers.apply(field), field).distinct().toList()));
         renamed.forEach((field, name) -> names.put(field, List.of(name)));
         EventLayout layout = new EventLayout(List.of(), fields, names, List.of(), TimeFormat.RFC_3339);
-        optional.forEach(field -> layout.optional.set(layout.sources(field, names)[0]));
+        layout.optional.set(0, layout.sources.size());
         fields.stream()
                 .filter(field -> !optional.contains(field))
-                .forEach(field -> layout.optional.clear(layout.sources(field, names)[0]));
+                .forEach(field -> layout.optional.clear(layout.source(renamed.getOrDefault(field, field))));
         return layout;
     }
 

@@ -184,6 +184,16 @@ class MisleadingInputTest {
         assertThatThrownBy(reader::next).hasMessageContaining("a record or another file's header");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"key_count,count,stddev\nx,200,55", "count\nx", "{\"key_count\":\"x\",\"count\":200}"})
+    void aFieldIsFirstSoughtUnderTheNameThatAnswersGiveIt(String file) throws IOException {
+        EventReader reader = EventReader.open(
+                new ByteArrayInputStream(file.getBytes(UTF_8)),
+                null,
+                EventLayout.ofFields(List.of("count"), List.of(), Map.of(), field -> "key_" + field));
+        assertThat(reader.next().field(0)).hasToString("x");
+    }
+
     @Test
     void aKeyFilesLaterHeaderOfAnotherWidthReplacesTheFirst() throws IOException {
         assertThat(readKeys("track,region\na,US\nnote,region,track\nx,DE,b")).containsExactly("a|US", "b|DE");

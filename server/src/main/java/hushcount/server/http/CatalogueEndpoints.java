@@ -55,7 +55,7 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
             throw new Refusal(400, "A catalogue describes one of the key's fields: " + parameters.fields() + ".");
         }
         List<String> details = Catalogue.DETAILS.stream()
-                .filter(detail -> !parameters.fields().contains(detail))
+                .filter(detail -> !parameters.keys().getFirst().fields().contains(detail))
                 .toList();
         CatalogueInput input = new CatalogueInput(field, details, query.fields());
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);

@@ -92,11 +92,8 @@ final class ReadEndpoints {
         Integer minute = minute(query.option("minute"));
         String since = query.option("since");
         Catalogue catalogue = catalogues.current();
-        Function<Release, Table> lookUp = release -> asksForSum(query, catalogue, release)
-                ? lookUps(exchange, catalogue)
-                        .many(named(exchange, release), Query.since(since, release), KeyListBody.ofSum(query.fields()))
-                : lookUps(exchange, catalogue)
-                        .one(named(exchange, release), Query.since(since, release), query.fields());
+        Function<Release, Table> lookUp = release ->
+                lookUps(exchange, catalogue).one(named(exchange, release), Query.since(since, release), query.fields());
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -117,11 +114,6 @@ final class ReadEndpoints {
         send(exchange, lookUps(exchange, catalogues.current()).many(release, period, body), format);
     }
 
-    /** By the fields of the day that is read: a column's name may be a key field on other days. */
-    private static boolean asksForSum(Query query, Catalogue catalogue, Release release) {
-        return !catalogue.chosenBy(query.fields(), release.fields()).isEmpty();
-    }
-
     private void movers(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "against"));
@@ -139,14 +131,7 @@ final class ReadEndpoints {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Timeline timeline = timeline(query);
-        Catalogue catalogue = catalogues.current();
-        LookUps lookUps = lookUps(exchange, catalogue);
-        send(
-                exchange,
-                asksForSum(query, catalogue, timeline.first())
-                        ? lookUps.series(timeline, KeyListBody.ofSum(query.fields()))
-                        : lookUps.series(timeline, query.fields()),
-                format);
+        send(exchange, lookUps(exchange, catalogues.current()).series(timeline, query.fields()), format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {

@@ -36,16 +36,25 @@ record Details(Catalogue catalogue) {
         @Nullable Object[] longer = Arrays.copyOf(cells, cells.length + added.size());
         for (int i = 0; i < added.size() && !rows.isEmpty(); i++) {
             String column = added.get(i).name();
-            String text = rows.size() == 1
-                    ? rows.getFirst().get(column)
-                    : rows.stream()
-                            .map(row -> row.get(column))
-                            .filter(value -> !value.isEmpty())
-                            .distinct()
-                            .collect(Collectors.joining(SEPARATOR));
+            String text = joined(rows, column);
             longer[cells.length + i] = text.isEmpty() ? null : text;
         }
         return longer;
+    }
+
+    private static String joined(List<Catalogue.Row> rows, String column) {
+        return rows.size() == 1
+                ? rows.getFirst().get(column)
+                : rows.stream()
+                        .map(row -> row.get(column))
+                        .filter(value -> !value.isEmpty())
+                        .distinct()
+                        .collect(Collectors.joining(SEPARATOR));
+    }
+
+    /** Whether a label is what {@link #addTo} writes for several of an item's rows, as in an answer that is read back. */
+    boolean joins(String item, String column, String label) {
+        return label.contains(SEPARATOR) && label.equals(joined(catalogue.rowsOf(item), column));
     }
 
     /**

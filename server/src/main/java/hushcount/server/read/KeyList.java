@@ -27,7 +27,7 @@ final class KeyList {
     private final Release release;
     private final Catalogue catalogue;
     private final Details details;
-    private final List<String> fields;
+    private final Naming naming;
     private final List<String> groupBy;
     private final List<byte[]> encoded = new ArrayList<>();
     /** By key. */
@@ -40,13 +40,13 @@ final class KeyList {
     /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
     private int named;
 
-    KeyList(Release release, Catalogue catalogue, List<String> groupBy, Room room) {
+    KeyList(Release release, Naming naming, Catalogue catalogue, List<String> groupBy, Room room) {
         this.room = room;
         this.release = release;
         this.catalogue = catalogue;
         this.groupBy = groupBy;
         details = new Details(catalogue);
-        fields = release.parameters().fields();
+        this.naming = naming;
     }
 
     List<byte[]> encoded() {
@@ -76,9 +76,10 @@ final class KeyList {
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
     void add(Map<String, String> given) {
+        Set<String> fields = naming.fieldsIn(given.keySet(), groupBy);
         Map<String, String> wanted = catalogue.chosenBy(given, fields);
         if (wanted.isEmpty()) {
-            if (!addOne(given, wanted)) {
+            if (!addOne(given, fields, wanted)) {
                 throw new Refusal(400, "It repeats an earlier key, whose noise would count twice.");
             }
             return;
@@ -99,7 +100,7 @@ final class KeyList {
             one.keySet().removeAll(wanted.keySet());
             one.put(catalogue.field(), items.next());
             // Two artists that are both asked for may share a track.
-            var _ = addOne(one, wanted);
+            var _ = addOne(one, fields, wanted);
         }
     }
 
@@ -111,8 +112,12 @@ final class KeyList {
     }
 
     /** False if the key was in all of these groups already. */
-    private boolean addOne(Map<String, String> given, Map<String, String> wanted) {
+    private boolean addOne(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
         for (String name : groupBy) {
+            if (catalogue.describes(name, fields)
+                    && details.joins(given.getOrDefault(catalogue.field(), ""), name, given.getOrDefault(name, ""))) {
+                given.remove(name);
+            }
             if (!given.containsKey(name)
                     && !(catalogue.describes(name, fields) && given.containsKey(catalogue.field()))) {
                 throw new Refusal(400, "It lacks \"" + name + "\", which group_by names.");

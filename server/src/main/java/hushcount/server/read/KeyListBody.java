@@ -142,8 +142,8 @@ public final class KeyListBody {
         }
     }
 
-    KeyList keysOf(Release release, Catalogue catalogue, Room room) {
-        KeyList keys = new KeyList(release, catalogue, groupBy == null ? List.of() : groupBy, room);
+    KeyList keysOf(Release release, Naming naming, Catalogue catalogue, Room room) {
+        KeyList keys = new KeyList(release, naming, catalogue, groupBy == null ? List.of() : groupBy, room);
         forEachKey(keys::add);
         keys.finish();
         return keys;

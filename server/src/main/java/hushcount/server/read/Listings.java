@@ -201,6 +201,10 @@ public final class Listings {
                         ? counters.top(end.topology(), end.day(), end.minute(), filter, most)
                         : counters.risers(end.topology(), end.day(), since, end.minute(), filter, most));
         requireRanked(n, rows.size());
+        // Their size is known only now. Until it is reserved, the turns limit how many reads hold so much.
+        room.reserve(rows.stream()
+                .mapToLong(row -> BYTES_PER_READING + row.key().length)
+                .sum());
         return rows;
     }
 

@@ -4,9 +4,12 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +30,18 @@ public final class LookUps {
         this.counters = counters;
     }
 
-    /** With a period, the row has the change over it too. */
+    /** With a period, the row has the change over it too. A key that names the catalogue's columns gives its items' sum. */
     public Table one(Release release, @Nullable Period period, Map<String, String> key) {
-        return rowsOfKey(List.of(new Stop(release, period)), key);
+        List<Stop> stop = List.of(new Stop(release, period));
+        return Naming.of(stop, catalogue).asksForSum(key, catalogue)
+                ? many(release, period, KeyListBody.ofSum(key))
+                : rowsOfKey(stop, key);
     }
 
     /** A row for each key or, if the body names groups, for each group in the order of its first key. */
     public Table many(Release release, @Nullable Period period, KeyListBody body) {
         Stop stop = new Stop(release, period);
-        KeyList keys = body.keysOf(release, catalogue, room);
+        KeyList keys = body.keysOf(release, Naming.of(List.of(stop), catalogue), catalogue, room);
         Readings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
         Sum sum = new Sum(layout.figures(), stop);
@@ -50,42 +56,81 @@ public final class LookUps {
                         : new Table(
                                 summary,
                                 Sum.columns(layout.figures(), groupBy),
-                                keys.groups().stream().map(group -> sums(readings, layout, 0, group)),
+                                keys.groups().stream().map(group -> sums(readings, layout.figures(), 0, group)),
                                 layout.counted()));
     }
 
     public Table series(Timeline timeline, Map<String, String> key) {
-        return rowsOfKey(timeline.stops(), key);
+        return Naming.of(timeline.stops(), catalogue).asksForSum(key, catalogue)
+                ? series(timeline, KeyListBody.ofSum(key))
+                : rowsOfKey(timeline.stops(), key);
     }
 
     /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
     public Table series(Timeline timeline, KeyListBody body) {
-        List<Stop> stops = timeline.stops();
         timeline.requireRoomFor(body.size());
-        KeyList keys = body.keysOf(timeline.first(), catalogue, room);
-        timeline.requireRoomFor(keys.encoded().size());
-        Readings readings = read(stops, keys.encoded());
-        RowLayout layout = readings.layout();
         List<String> groupBy = body.groupBy();
         if (groupBy == null) {
-            return details.addTo(layout.table(Map.of(), readings.all()));
+            Readings readings = stretch(timeline, timeline.stops(), body).readings;
+            return details.addTo(readings.layout().table(Map.of(), readings.all()));
         }
-        List<Group> groups = keys.groups();
+        List<Stretch> stretches = namedAlike(timeline.stops()).stream()
+                .map(stops -> stretch(timeline, stops, body))
+                .toList();
+        List<RowLayout> layouts =
+                stretches.stream().map(stretch -> stretch.readings.layout()).toList();
+        FigureColumns figures = layouts.stream()
+                .map(RowLayout::figures)
+                .max(Comparator.comparingInt(some -> some.columns().size()))
+                .orElseThrow();
         return details.addTo(new Table(
                 Map.of(),
-                Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream())
+                Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(figures, groupBy).stream())
                         .toList(),
-                IntStream.range(0, stops.size() * groups.size()).mapToObj(row -> {
-                    int stop = row / groups.size();
-                    return after(stops.get(stop), sums(readings, layout, stop, groups.get(row % groups.size())));
-                }),
-                layout.counted()));
+                stretches.stream()
+                        .map(stretch -> stretch.sums(figures))
+                        .reduce(Stream::concat)
+                        .orElseThrow(),
+                layouts.stream().allMatch(layout -> layout.counted() == Counted.LISTENERS)
+                        ? Counted.LISTENERS
+                        : Counted.EVENTS));
+    }
+
+    /** Some stops in a row, at which the same keys are read. */
+    private record Stretch(List<Stop> stops, List<Group> groups, Readings readings) {
+        Stream<@Nullable Object[]> sums(FigureColumns figures) {
+            return IntStream.range(0, stops.size() * groups.size()).mapToObj(row -> {
+                int stop = row / groups.size();
+                return after(stops.get(stop), LookUps.sums(readings, figures, stop, groups.get(row % groups.size())));
+            });
+        }
+    }
+
+    private Stretch stretch(Timeline timeline, List<Stop> stops, KeyListBody body) {
+        KeyList keys = body.keysOf(stops.getFirst().release(), Naming.of(stops, catalogue), catalogue, room);
+        timeline.requireRoomFor(keys.encoded().size());
+        return new Stretch(stops, keys.groups(), read(stops, keys.encoded()));
+    }
+
+    /** Cuts the stops where a rollup that has a column's name begins or ends. */
+    private List<List<Stop>> namedAlike(List<Stop> stops) {
+        List<List<Stop>> stretches = new ArrayList<>();
+        Set<Set<String>> before = null;
+        for (Stop stop : stops) {
+            Set<Set<String>> rollups = Naming.of(List.of(stop), catalogue).rollups();
+            if (!rollups.equals(before)) {
+                stretches.add(new ArrayList<>());
+            }
+            stretches.getLast().add(stop);
+            before = rollups;
+        }
+        return stretches;
     }
 
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(period.end(), catalogue, room);
+        KeyList keys = body.keysOf(period.end(), Naming.of(movers.stops(), catalogue), catalogue, room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings = new Readings(lookUp(), room, movers.stops(), period.end(), keys.encoded(), false);
         return details.addTo(movers.rank(readings, keys, body.groupBy()));
@@ -106,8 +151,8 @@ public final class LookUps {
         return details.addTo(readings.layout().table(Map.of(), readings.all()));
     }
 
-    private static @Nullable Object[] sums(Readings readings, RowLayout layout, int stop, Group group) {
-        Sum sum = new Sum(layout.figures(), readings.stop(stop));
+    private static @Nullable Object[] sums(Readings readings, FigureColumns figures, int stop, Group group) {
+        Sum sum = new Sum(figures, readings.stop(stop));
         group.keys().forEach(key -> sum.add(readings.at(stop, key)));
         return sum.cells(group.labels());
     }

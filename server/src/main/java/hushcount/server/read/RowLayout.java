@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The one place where a reading becomes a row. */
-final class RowLayout {
+public final class RowLayout {
     /** Columns that only some answers have. */
     enum Extra {
         MINUTE,
@@ -64,7 +64,7 @@ final class RowLayout {
     }
 
     /** A key field called {@code count}, say, must not pass for the count, nor {@code key_count} for that field. */
-    static Column fieldColumn(String field) {
+    public static Column fieldColumn(String field) {
         return new Column(
                 OWN_NAMES.contains(field.replaceFirst("^(key_)+", "")) ? "key_" + field : field, Column.Type.TEXT);
     }

@@ -75,11 +75,6 @@ public final class Timeline {
         }
     }
 
-    /** Its day's fields tell what a key names. */
-    public Release first() {
-        return stops.getFirst().release();
-    }
-
     List<Stop> stops() {
         return stops;
     }

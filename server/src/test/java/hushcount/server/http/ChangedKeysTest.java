@@ -91,6 +91,47 @@ class ChangedKeysTest extends WithStagedNode {
                 .isEqualTo(200);
     }
 
+    @Test
+    void anArtistHasOneCountForAMinuteWhereverASeriesBegins() throws Exception {
+        plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("artist", "region"), 0.2))));
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\n");
+        String ada = "artist=Ada&region=US";
+
+        JsonNode rows = node.get("/v1/series?from=2026-03-05T23:00:00Z&step=6h&" + ada)
+                .json()
+                .required("rows");
+        assertThat(rows.at("/0/count"))
+                .isEqualTo(node.get("/v1/counts?minute=2026-03-05T23:00:00Z&" + HIT)
+                        .json()
+                        .required("count"));
+        assertThat(rows.at("/1/count"))
+                .isEqualTo(node.get("/v1/counts?" + ada).json().required("count"));
+        assertThat(node.get("/v1/counts?since=330m&" + ada).json().required("change"))
+                .isEqualTo(node.get("/v1/counts?since=330m&" + HIT).json().required("change"));
+        assertThat(node.get("/v1/series?from=2026-03-05&per=1w&" + ada).status())
+                .isEqualTo(200);
+        assertThat(groupsOf("{'track':'hit','region':'US'}")).containsExactly("Ada");
+    }
+
+    @Test
+    void aDuetsArtistsThatAreReadBackFromAnAnswerAreEachAGroup() throws Exception {
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\nhit,Bo\n");
+        String written = node.get("/v1/counts?" + HIT).json().required("artist").asString();
+
+        assertThat(groupsOf("{'track':'hit','region':'US','artist':'" + written + "'}"))
+                .containsExactly("Ada", "Bo");
+        assertThat(groupsOf("{'track':'hit','region':'US','artist':'Cy; Di'}")).containsExactly("Cy; Di");
+    }
+
+    private List<String> groupsOf(String key) throws Exception {
+        return node.ask("/v1/counts", "{'group_by':['artist'],'keys':[" + key + "]}")
+                .json()
+                .required("rows")
+                .valueStream()
+                .map(row -> row.required("artist").asString())
+                .toList();
+    }
+
     private String counted(String path) throws Exception {
         return node.get(path).header("Hushcount-Counts");
     }

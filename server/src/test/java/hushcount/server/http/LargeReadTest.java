@@ -2,8 +2,17 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.Listings;
+import hushcount.server.read.Releases;
+import hushcount.server.read.Room;
+import hushcount.server.read.Selection;
+import hushcount.server.read.Table;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +20,35 @@ import tools.jackson.databind.JsonNode;
 
 class LargeReadTest extends WithStagedNode {
     private static final int KEYS = 6000;
+
+    @Test
+    void aRankingReservesItsRows() {
+        IntStream.range(0, 300).forEach(key -> node.counters.play(1000, 0, "x".repeat(1000) + key, "US"));
+        AtomicLong reserved = new AtomicLong();
+        Room room = new Room() {
+            @Override
+            public void reserve(long bytes) {
+                reserved.addAndGet(bytes);
+            }
+
+            @Override
+            public void reuse(long bytes) {
+                reserved.addAndGet(-bytes);
+            }
+
+            @Override
+            public void takeTurn() {}
+        };
+
+        Table top = new Listings(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room)
+                .top(
+                        new Releases(Environment.SYSTEM, node.controller, node.controller).latest(),
+                        new Selection(null, Map.of(), ""),
+                        300);
+
+        assertThat(top.rows()).hasSize(300);
+        assertThat(reserved.get()).isGreaterThan(290 * 1000);
+    }
 
     /** Each key is in a region of its own, so each needs tallies and an estimator on both days. */
     @Test

@@ -1,0 +1,14 @@
+# A26: an artist had two counts for one minute
+
+**Found by** a model that tested the reads and had not written them, while it tried to break the fix of [R13](R13.md).
+
+**How it showed.** With the rollup `["artist", "region"]` from 7 March, a look-up gave 600, and a series that began on the 6th gave 1,200 for the same minute. `since=7d`, `per=1w` and `group_by` artist gave 400.
+Storing the catalogue again dropped its artists.
+
+**Cause.** One day's fields decided for a whole answer whether `artist` was the rollup's field or the catalogue's column.
+
+**Fix.** `Naming` decides it for each figure, from the days that this figure covers. A series is read in stretches. The catalogue drops only columns that the main key has.
+
+**Cost.** A series steps where the rollup begins, since the rollup has caps of its own. Its `keys` shows that.
+
+**Test.** `ChangedKeysTest.anArtistHasOneCountForAMinuteWhereverASeriesBegins`.

@@ -1,0 +1,52 @@
+package hushcount.server.read;
+
+import hushcount.privacy.KeySpec;
+import hushcount.server.catalogue.Catalogue;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Tells whether a name such as {@code artist} is a rollup's field or the catalogue's column. It is the field in a key that
+ * is exactly a rollup of every day that a figure covers. So no other figure of an answer changes what it means.
+ *
+ * @param fields those of the figure's last day that are fields in any key
+ * @param rollups those that all its days have, and that have a column's name
+ */
+record Naming(Set<String> fields, Set<Set<String>> rollups) {
+    static Naming of(List<Stop> stops, Catalogue catalogue) {
+        Release last = stops.getLast().release();
+        Set<String> fields = new HashSet<>(last.parameters().fields());
+        catalogue.columns().forEach(fields::remove);
+        fields.addAll(last.keys().specs().getFirst().fields());
+        Set<Set<String>> rollups = keysOf(last);
+        rollups.removeIf(fields::containsAll);
+        stops.forEach(stop -> stop.spans().forEach(span -> rollups.retainAll(keysOf(span.end()))));
+        return new Naming(fields, rollups);
+    }
+
+    /** The names that are key fields in a key which gives these, some of which may only be labels for its groups. */
+    Set<String> fieldsIn(Set<String> given, List<String> groupBy) {
+        Set<String> all = new HashSet<>(fields);
+        rollups.stream()
+                .filter(rollup -> given.containsAll(rollup)
+                        && given.stream()
+                                .allMatch(name ->
+                                        rollup.contains(name) || (groupBy.contains(name) && !fields.contains(name))))
+                .forEach(all::addAll);
+        return all;
+    }
+
+    boolean asksForSum(Map<String, String> key, Catalogue catalogue) {
+        return !catalogue.chosenBy(key, fieldsIn(key.keySet(), List.of())).isEmpty();
+    }
+
+    private static Set<Set<String>> keysOf(Release day) {
+        return day.keys().specs().stream()
+                .map(KeySpec::fields)
+                .map(Set::copyOf)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+}
