@@ -1,6 +1,6 @@
 # A listener's state stops growing
 
-[Judging in passes](judging-in-passes.md) has since changed the sizes of records, lines and filters.
+[Judging in passes](judging-in-passes.md) has since changed the sizes of records, lines and filters. [Ids no longer expire](bugs/A7.md), and [filters are not overfilled](bugs/A17.md).
 
 ## The problem
 

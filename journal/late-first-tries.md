@@ -56,7 +56,7 @@ engine resent at once after `stale route`, so a try was nearly always in flight 
 
 - The fence covers one engine's tries. A caller that gets `retry` and sends the event through another node, or in another
   `send`, is not promised that the first request is dead.
-- If `declare-lost` drops the entry that held a refusal, its fence goes with it. A try would have to outlast that outage.
+- If `declare-lost` drops the entry that held a refusal, its fence goes with it. [A floor](bugs/L26.md) has since closed that.
 - An event that was counted, and whose resend gets through only after its day is forgotten, is called `late`.
 
 ## Tests

@@ -9,7 +9,7 @@
 **Fix.** It goes back at that midnight, as far as the start of the day before, whose ids are all still there. A day's logged rules say whether it may, so that the logs of earlier
 releases are applied as they were.
 
-**What is left.** After a day with large caps the ids behind the horizon are gone, and going back would count their events twice. There the horizon still stands until the new lateness reaches it.
+It held after a day of large caps only once [those kept their ids](A7.md). After such a day that 2.0.0 planned, the ids are gone and going back would count events twice, so the horizon stands.
 
 **Cost.** An event that was `late` on the eve may count if it is sent again.
 

@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import java.nio.file.Path;
 import hushcount.formats.Minutes;
 import hushcount.generator.Event;
 import hushcount.generator.Model;
@@ -32,6 +33,8 @@ import picocli.CommandLine.Option;
 /** One ledger replica's state machine on one thread, without Raft or a disk. Only the machine's own CPU time is counted. */
 @Command(name = "ledger", description = "Time and memory per counted event in one ledger replica.")
 final class LedgerBenchmark implements Runnable {
+    static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int EVENTS_PER_ENTRY = 5_000;
     private static final int WARM_UP_EVENTS = 3_000_000;
@@ -113,7 +116,7 @@ final class LedgerBenchmark implements Runnable {
 
     private Figures measure(Parameters parameters, int total, Plays plays) {
         long time = Minutes.startMillis(Minutes.firstOf(DAY));
-        try (Ledger ledger = Ledger.empty(genesis, new Origin(Minutes.of(time), 0, List.of(shard)), shard)) {
+        try (Ledger ledger = Ledger.empty(genesis, SCRATCH, new Origin(Minutes.of(time), 0, List.of(shard)), shard)) {
             DayRules rules = new DayRules(DAY, Calibration.of(parameters), Minutes.MILLIS, Minutes.MILLIS);
             ledger.apply(new Entry(List.of(rules), time, 0, List.of()));
             long nanos = 0;
@@ -158,7 +161,7 @@ final class LedgerBenchmark implements Runnable {
         long loading = 0;
         long bytes = 0;
         try (Image image = ledger.image();
-                Ledger restored = Ledger.restore(genesis, Objects.requireNonNull(image.next()))) {
+                Ledger restored = Ledger.restore(genesis, SCRATCH, Objects.requireNonNull(image.next()))) {
             long start = THREADS.getCurrentThreadCpuTime();
             for (byte[] piece = image.next(); piece != null; piece = image.next()) {
                 long written = THREADS.getCurrentThreadCpuTime();

@@ -57,7 +57,7 @@ final class ListenersBenchmark implements Runnable {
     private record Traffic(int listeners, List<long[]> byMinute) {}
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Outcome(long events, long counted, long nanos, long slowestNanos, long[] bytesByMinute) {}
+    private record Outcome(long events, long counted, long nanos, long slowestNanos, long[] bytesByMinute, long mostArchivedBytes) {}
 
     @Option(names = "--events", description = "Events in the day of each kind of listener, roughly.")
     private int events = 40_000_000;
@@ -94,6 +94,7 @@ final class ListenersBenchmark implements Runnable {
                 .put("exact_ns_per_event", (double) exact.nanos() / exact.events())
                 .put("slowest_entry_ms", outcome.slowestNanos() / 1e6)
                 .put("most_bytes_each", LongStream.of(bytes).max().orElseThrow() / traffic.listeners())
+                .put("most_disk_bytes_each", outcome.mostArchivedBytes() / traffic.listeners())
                 .put(
                         "exact_bytes_each",
                         LongStream.of(exact.bytesByMinute()).max().orElseThrow() / traffic.listeners())
@@ -150,7 +151,8 @@ final class ListenersBenchmark implements Runnable {
         long counted = 0;
         long nanos = 0;
         long slowest = 0;
-        try (Ledger ledger = Ledger.empty(genesis, new Origin(Minutes.firstOf(DAY), 0, List.of(shard)), shard)) {
+        long archived = 0;
+        try (Ledger ledger = Ledger.empty(genesis, LedgerBenchmark.SCRATCH, new Origin(Minutes.firstOf(DAY), 0, List.of(shard)), shard)) {
             ledger.apply(new Entry(rules, 0, 0, List.of()));
             for (int minute = 0; minute < bytes.length; minute++) {
                 long time = Minutes.startMillis(Minutes.firstOf(DAY) + minute);
@@ -171,9 +173,10 @@ final class ListenersBenchmark implements Runnable {
                 while (ledger.tidy()) {}
                 nanos += minute < Tree.MINUTES ? THREADS.getCurrentThreadCpuTime() - start : 0;
                 bytes[minute] = ledger.listenerBytes();
+                archived = Math.max(archived, ledger.archivedBytes());
             }
         }
-        return new Outcome(judged, counted, nanos, slowest, bytes);
+        return new Outcome(judged, counted, nanos, slowest, bytes, archived);
     }
 
     private static EventBatch batch(long[] plays, int from, long time, SplittableRandom ids) {

@@ -122,10 +122,11 @@ public record Parameters(
         return versions.rollupsHaveOwnCaps() ? keys.size() : 1;
     }
 
-    /**
-     * Whether ledgers bound what they keep of a listener for this key: a filter may overstate its plays, and the main
-     * key's ids are remembered for the lateness and not for the whole day.
-     */
+    public boolean keepsIdsAllDay() {
+        return !(versions.hasOlderTables() && hasLargeCaps(0));
+    }
+
+    /** Whether ledgers bound their memory of a listener for this key, so that a filter may overstate its plays. */
     public boolean hasLargeCaps(int keyIndex) {
         return versions.boundsState() && capsOf(keyIndex).points() > Caps.MOST_EXACT_POINTS;
     }

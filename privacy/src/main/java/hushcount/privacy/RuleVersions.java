@@ -8,7 +8,7 @@ package hushcount.privacy;
  * @param estimator how events are tallied, and how estimates follow from published values
  */
 public record RuleVersions(int capRule, int estimator) {
-    private static final int NEWEST_CAP_RULE = 2;
+    private static final int NEWEST_CAP_RULE = 3;
     private static final int NEWEST_ESTIMATOR = 2;
 
     /** The rules of a plan that names none. */
@@ -39,6 +39,11 @@ public record RuleVersions(int capRule, int estimator) {
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;
+    }
+
+    /** Under the first two cap rules, ledgers confuse keys more often, and large caps keep an id only for the lateness. */
+    public boolean hasOlderTables() {
+        return capRule <= 2;
     }
 
     private static void requireKnown(String rule, int version, int newest) {

@@ -47,6 +47,7 @@ final class Pipeline implements AutoCloseable {
     private static final Genesis.HashKey KEY = new Genesis.HashKey(1, 2);
     private static final Genesis GENESIS =
             new Genesis("audit", KEY, KEY, KEY, 1, List.of(), Settings.DEFAULT, List.of(), null);
+    private static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
     private static final Origin ORIGIN = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, HashRange.ALL)));
 
     private final KeyHasher hasher = new KeyHasher(KEY);
@@ -58,7 +59,7 @@ final class Pipeline implements AutoCloseable {
     private final List<KnownKey> knownKeys;
     private final SplittableRandom secrets;
     private final DayRules rules;
-    private Ledger ledger = Ledger.empty(GENESIS, ORIGIN, ORIGIN.shards().getFirst());
+    private Ledger ledger = Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst());
     private DayLog log = new DayLog(file);
     private Plan plan;
     private DayTally counter;
@@ -135,7 +136,7 @@ final class Pipeline implements AutoCloseable {
 
         try (Ledger old = ledger;
                 Image image = old.image()) {
-            ledger = Ledger.restore(GENESIS, Objects.requireNonNull(image.next()));
+            ledger = Ledger.restore(GENESIS, SCRATCH, Objects.requireNonNull(image.next()));
             if (bug == Bug.FORGOTTEN_CAPS && image.next() != null) {
                 loadAStrangersTables();
             } else {
@@ -155,7 +156,7 @@ final class Pipeline implements AutoCloseable {
         List<String> fields = calibration.parameters().fields();
         EventBatch.Writer event = new EventBatch.Writer(fields).add(0, -1, 0, millis(0));
         fields.forEach(event::value);
-        try (Ledger other = Ledger.empty(GENESIS, ORIGIN, ORIGIN.shards().getFirst())) {
+        try (Ledger other = Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst())) {
             other.apply(new Entry(List.of(rules), millis(0), 0, List.of(event.finish())));
             try (Image image = other.image()) {
                 Objects.requireNonNull(image.next());

@@ -83,15 +83,8 @@ record Fate(Play play, List<Attempt> attempts) {
         return History.minuteOf(play.timeMillis() + rules.latenessMillis());
     }
 
-    /** Its id is known until its day is past the lateness, or with large caps the minute in which it was counted. */
+    /** Its id is known until its day is past the lateness. */
     long rememberedUntil(Rules rules) {
-        if (rules.kinds().getFirst().hasLargeCaps()) {
-            Attempt acknowledgement = acknowledgement();
-            int counted = acknowledgement == null
-                    ? ownMinute()
-                    : acknowledgement.result().minute();
-            return History.startOf(counted + 1).toEpochMilli() + rules.latenessMillis();
-        }
         int midnight = (ownMinute() / History.DAY_MINUTES + 1) * History.DAY_MINUTES;
         return History.startOf(midnight).toEpochMilli() + rules.latenessMillis();
     }

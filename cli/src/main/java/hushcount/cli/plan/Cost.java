@@ -5,7 +5,6 @@ import hushcount.server.ledger.table.ListenerBytes;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.LedgerShard;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -31,14 +30,17 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
     /** On small virtual cores, of which the median then has a quarter free. */
     private static final int EVENTS_A_SECOND_PER_CORE = 100_000;
 
+    /** One copy of the listeners. Archived ids are in a scratch file and in each snapshot. */
+    private record State(double memoryBytes, double archivedBytes) {}
+
     static Cost of(Audience audience, Outlook outlook, Settings settings, CostOptions options) {
-        double listenerBytes = listenerBytes(audience, outlook.parameters(), settings.lateness());
+        State state = stateOf(audience, outlook.parameters());
         double counted = outlook.events() * (1 - outlook.forecast().cappedShare());
         double keys = options.keys != null
                 ? options.keys
                 : Math.min(counted, (double) KEYS_PER_LISTENER * audience.listeners());
         double peak = options.peak != null ? options.peak : Collections.max(outlook.eventsByHour()) / 3600.0;
-        double ledgers = LedgerShard.DECIDING_COPIES * listenerBytes;
+        double ledgers = LedgerShard.DECIDING_COPIES * state.memoryBytes();
         double counters = COPIES * keys * MEMORY_PER_KEY;
         int cores = (int) Math.ceil(peak / EVENTS_A_SECOND_PER_CORE);
 
@@ -50,26 +52,29 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
         int nodes = filled <= COPIES ? COPIES : COPIES * (Math.ceilDiv(filled, COPIES) + 1);
 
         long days = settings.retentionDays() == 0 ? DAYS_IF_ALL_ARE_KEPT : settings.retentionDays();
-        double diskPerCopy = listenerBytes * DISK_PER_LISTENER_BYTE
+        double diskPerCopy = (state.memoryBytes() + state.archivedBytes()) * DISK_PER_LISTENER_BYTE
+ + state.archivedBytes()
                 + counted * DISK_PER_COUNTED_EVENT
                 + keys * DISK_PER_KEY_AND_DAY * (days + 1);
         return new Cost(
                 Math.round(ledgers + counters), Math.round(COPIES * diskPerCopy) + nodes * DISK_PER_NODE, cores, nodes);
     }
 
-    /** Of one copy. It takes each listener apart, since a heavy one's state stops growing. */
-    private static double listenerBytes(Audience audience, Parameters day, Duration lateness) {
+    /** It takes each listener apart, since a heavy one's state grows more slowly. */
+    private static State stateOf(Audience audience, Parameters day) {
         Population sample = audience.sample();
         Trial trial = new Trial(day, sample, 1);
         LongAdder bytes = new LongAdder();
+        LongAdder archived = new LongAdder();
         sample.forEachDiary(() -> trial, (_, diary) -> {
             boolean[] counted = new boolean[diary.size()];
             trial.bound(diary, new int[counted.length], counted);
             int events = (int) IntStream.range(0, counted.length)
                     .filter(event -> counted[event])
                     .count();
-            bytes.add(ListenerBytes.atMost(day, lateness, events));
+            bytes.add(ListenerBytes.atMost(day, events));
+            archived.add(ListenerBytes.archived(day, events));
         });
-        return bytes.sum() * audience.scale();
+        return new State(bytes.sum() * audience.scale(), archived.sum() * audience.scale());
     }
 }

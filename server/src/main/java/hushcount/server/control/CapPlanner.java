@@ -103,8 +103,7 @@ final class CapPlanner {
                 state.topology().ledgers().getFirst().placement().target().size());
         return new CapChooser.Memory(
                 new MemoryShares(smallest).plannedForListeners() * holders.size() / copies,
-                (day, events) ->
-                        ListenerBytes.atMost(day, state.policy().settings().lateness(), events));
+                ListenerBytes::atMost);
     }
 
     private static Caps capsOf(Day day) {

@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
 /** Whether this node has the memory and the disk for more events, and for more copies. {@link PeerCapacity} tells the others. */
 final class Capacity {
 
-    /** A copy's snapshot and log take up to this many times its memory. */
-    private static final int DISK_PER_MEMORY = 3;
+    /** A copy's snapshot and log take up to this many times its image. */
+    private static final int DISK_PER_IMAGE = 3;
     /** The smallest events take about twice as many bytes in a log as in a table. */
     private static final int LOG_PER_MEMORY = 2;
 
@@ -24,7 +24,9 @@ final class Capacity {
     private final Footprint footprint;
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
-    private volatile long largestCopyBytes;
+    private volatile long largestImageBytes;
+    /** Archived ids are in an image and in a scratch file, but not in memory. */
+    private volatile double diskPerMemory = DISK_PER_IMAGE;
     /** What the process's footprint leaves for listeners, those that it holds included. */
     private volatile long mostListenerBytes = Long.MAX_VALUE;
 
@@ -43,11 +45,13 @@ final class Capacity {
         this.countersHaveRoom = countersHaveRoom;
     }
 
-    /** Takes note of each ledger copy's memory and of what their logs will add to it, and looks at the disk. */
-    void measure(LongSummaryStatistics copyBytes, long unappliedBytes) {
+    /** Takes note of each ledger copy's memory and image, and of what their logs will add to the memory, and looks at the disk. */
+    void measure(LongSummaryStatistics copyBytes, LongSummaryStatistics imageBytes, long unappliedBytes) {
         mostListenerBytes = copyBytes.getSum() + footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
-        long largest = Math.max(0, copyBytes.getMax());
-        largestCopyBytes = largest;
+        long largest = Math.max(0, imageBytes.getMax());
+        largestImageBytes = largest;
+        long archived = Math.max(0, imageBytes.getSum() - copyBytes.getSum());
+        diskPerMemory = DISK_PER_IMAGE + (DISK_PER_IMAGE + 1.0) * archived / Math.max(1, copyBytes.getSum());
         // Only a snapshot shortens a log, and it is written beside the last one.
         disk.alsoReserve(largest + largest / 2);
         hasDisk = disk.hasRoom();
@@ -63,12 +67,12 @@ final class Capacity {
     }
 
     boolean needsShortLogs() {
-        return disk.roomBytes() < DISK_PER_MEMORY * largestCopyBytes;
+        return disk.roomBytes() < DISK_PER_IMAGE * largestImageBytes;
     }
 
     /** The memory of the largest further copy that would fit. */
     long roomBytes() {
-        return Math.max(0, Math.min(memory().roomBytes(), disk.roomBytes() / DISK_PER_MEMORY));
+        return Math.max(0, Math.min(memory().roomBytes(), (long) (disk.roomBytes() / diskPerMemory)));
     }
 
     /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */

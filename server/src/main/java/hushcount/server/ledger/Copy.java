@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.wire.Stamp;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -76,6 +77,7 @@ final class Copy implements FeedServer.Source {
     CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean takesEvents) {
         Standing standing = machine.standing();
         long number = batch.stamp().number();
+        long floor = Math.max(orderedFloor(), machine.fenceFloor());
         Ingest.Outcome atOnce;
         if (standing == null || !replica.isLeader()) {
             atOnce = proposer.notLeader();
@@ -85,8 +87,10 @@ final class Copy implements FeedServer.Source {
             atOnce = new Ingest.Busy();
         } else if (!batch.validate(standing.range()) || standing.lacksField(batch)) {
             atOnce = new Ingest.StaleRoute();
-        } else if (number < machine.fenceFloor() || number > Fence.ceiling(standing.openMinute())) {
-            atOnce = new Ingest.Fenced(machine.fenceFloor());
+        } else if (number < floor
+                || number > Fence.ceiling(standing.openMinute())
+                || batch.stamp().producer() == Fence.EVERY_PRODUCER) {
+            atOnce = new Ingest.Fenced(floor);
         } else {
             return proposer.submit(batch);
         }
@@ -108,7 +112,21 @@ final class Copy implements FeedServer.Source {
         Standing standing = replica.isLeader() ? machine.standing() : null;
         if (standing != null) {
             rescueProof.seek(shard, standing, outbox(), nextMinute);
+            // The order leaves the view once the shard has grown, so its floor must be in the log by then.
+            if (!rescueProof.isOwed(shard) && owesFloor()) {
+                Stamp raise = new Stamp(Fence.EVERY_PRODUCER, orderedFloor());
+                var _ = proposer.submit(new EventBatch.Writer(List.of()).finish(raise));
+            }
         }
+    }
+
+    private long orderedFloor() {
+        LedgerShard.Rescue order = shard.rescue();
+        return order == null ? 0 : Fence.floorAfter(order);
+    }
+
+    private boolean owesFloor() {
+        return machine.fenceFloor() < orderedFloor();
     }
 
     boolean mayJudge(@Nullable View view) {
@@ -134,7 +152,7 @@ final class Copy implements FeedServer.Source {
         ready = machine.putOffBytes() == 0 && (decides || role == Role.STORING || (ready && role == Role.LOADING));
         return new NodeReport.LedgerCopy(
                 shard.id(),
-                replica.isLeader() && !rescueProof.isOwed(shard),
+                replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
                 ready,
                 decides,
                 status.membersSettled() ? status.members() : List.of(),

@@ -24,10 +24,10 @@ final class LedgerFile implements AutoCloseable {
         this.out = new ChecksummedOutput(file, FORMAT);
     }
 
-    static Ledger read(Genesis genesis, Path file) throws IOException {
+    static Ledger read(Genesis genesis, Path scratch, Path file) throws IOException {
         boolean formatOne = ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE);
         try (var in = new ChecksummedInput(file, formatOne ? IN_FORMAT_ONE : FORMAT);
-                var rebuild = new Rebuild(genesis, formatOne)) {
+                var rebuild = new Rebuild(genesis, scratch, formatOne)) {
             while (in.hasMore()) {
                 rebuild.add(in.readSized());
             }

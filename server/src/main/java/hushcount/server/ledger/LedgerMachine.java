@@ -1,5 +1,8 @@
 package hushcount.server.ledger;
 
+import java.nio.ByteBuffer;
+import hushcount.server.store.FileFormat;
+import hushcount.server.store.AtomicFile;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Entry;
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private static final String IMAGE_FILE = "ledger";
+    /** Beside an image with archived ids: their bytes, which a load puts on disk and not into memory. */
+    private static final String ARCHIVED_FILE = "archived";
+
+    private static final FileFormat ARCHIVED_FORMAT = new FileFormat("HCLA", 1);
 
     /** What the machine needs of its node. It holds its lock while it calls these. */
     interface Surroundings {
@@ -52,6 +59,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private final Origin origin;
     private final int shard;
     private final Path directory;
+    /** For archived ids. All shards share it, since a child takes over files from its parent. */
+    private final Path scratch;
+
     private final Surroundings surroundings;
     private final Outbox outbox;
     /** Fair, so that entries and the pieces of a snapshot take turns. */
@@ -66,6 +76,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private boolean filesHaveChildsListeners;
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
+    private volatile long archivedBytes;
     private volatile long fenceFloor;
     private volatile boolean storesOnly;
     private volatile long putOffBytes;
@@ -85,9 +96,10 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.origin = origin;
         this.shard = shard;
         this.directory = directory;
+        this.scratch = directory.resolveSibling("ids");
         this.surroundings = surroundings;
         this.outbox = new Outbox(env, directory.resolve("outbox"));
-        this.halves = new SplitCopier(genesis, directory.resolve("child"), surroundings, mostUndoBytes);
+        this.halves = new SplitCopier(genesis, scratch, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
     boolean beginsAt(Origin other) {
@@ -110,6 +122,11 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     long listenerBytes() {
         return listenerBytes;
+    }
+
+    /** About the size of a snapshot's image. */
+    long imageBytes() {
+        return listenerBytes + archivedBytes;
     }
 
     SplitCopier.Phase splitPhase() {
@@ -193,8 +210,12 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             List<Path> inherited = outbox.linkInto(snapshot);
             Image image = current().image();
             unfinished = image;
+            long archived = current().archivedBytes();
             return () -> {
                 write(image, snapshot);
+                if (archived > 0) {
+                    AtomicFile.write(snapshot.resolve(ARCHIVED_FILE), ARCHIVED_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(archived).array());
+                }
                 // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
                 for (Path file : inherited) {
                     Manifest.verifyVouched(file);
@@ -221,7 +242,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             close();
             for (Origin.Shard first : origin.shards()) {
                 if (first.id() == shard) {
-                    ledger = Ledger.empty(genesis, origin, first);
+                    ledger = Ledger.empty(genesis, scratch, origin, first);
                     outbox.restart(ledger.end(), null);
                     publish(ledger);
                 }
@@ -252,11 +273,16 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         if (image != null && !Files.exists(image)) {
             return true;
         }
-        long bytes = image == null ? 1 : Files.size(image);
+        long bytes = image == null ? 1 : Files.size(image) - archivedBytesBeside(image);
         if (!surroundings.admitsLoad(shard, bytes - listenerBytes)) {
             putOffLoad(bytes);
         }
         return putOffBytes == 0;
+    }
+
+    private static long archivedBytesBeside(Path image) throws IOException {
+        Path file = image.resolveSibling(ARCHIVED_FILE);
+        return Files.exists(file) ? ByteBuffer.wrap(AtomicFile.read(file, ARCHIVED_FORMAT)).getLong() : 0;
     }
 
     @Override
@@ -281,6 +307,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try (var _ = takeTurn()) {
             standing = null;
             listenerBytes = 0;
+            archivedBytes = 0;
             dropUnfinished();
             halves.dropLeaving();
             if (ledger != null) {
@@ -301,6 +328,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private void publish(Ledger changed) {
         listenerBytes = changed.listenerBytes();
+        archivedBytes = changed.archivedBytes();
         fenceFloor = changed.fenceFloor();
         standing = changed.standing();
     }
@@ -316,10 +344,10 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private Ledger load(Path snapshot) throws IOException {
         Path seed = snapshot.resolve(Seed.FILE);
         if (!Files.exists(seed)) {
-            return LedgerFile.read(genesis, snapshot.resolve(IMAGE_FILE));
+            return LedgerFile.read(genesis, scratch, snapshot.resolve(IMAGE_FILE));
         }
         Optional<Ledger> inMemory = surroundings.claimFirstState(shard);
-        return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, seed);
+        return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, seed);
     }
 
     private void write(Image image, Path snapshot) throws IOException {

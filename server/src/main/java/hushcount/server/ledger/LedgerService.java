@@ -191,7 +191,7 @@ public final class LedgerService implements AutoCloseable {
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
             // The next one is due only after more log, for which a disk that the rows have filled has no room.
-            if (copy.outbox().asksForSnapshot(copy.machine.listenerBytes())) {
+            if (copy.outbox().asksForSnapshot(copy.machine.imageBytes())) {
                 copy.replica.snapshotSoon();
             }
         }
@@ -219,6 +219,7 @@ public final class LedgerService implements AutoCloseable {
     private void measure() {
         capacity.measure(
                 copyBytes(),
+                copies.values().stream().mapToLong(copy -> copy.machine.imageBytes()).summaryStatistics(),
                 copies.values().stream()
                         .filter(copy -> !copy.machine.storesOnly())
                         .mapToLong(copy -> copy.replica.unappliedBytes())

@@ -27,6 +27,7 @@ final class SplitCopier {
     private static final Logger LOG = LoggerFactory.getLogger(SplitCopier.class);
 
     private final Genesis genesis;
+    private final Path scratch;
     private final Path seedDirectory;
     private final LedgerMachine.Surroundings surroundings;
     private final long mostHeapBytes;
@@ -34,8 +35,9 @@ final class SplitCopier {
     private @Nullable Seed leaving;
     private boolean seedFailed;
 
-    SplitCopier(Genesis genesis, Path seedDirectory, LedgerMachine.Surroundings surroundings, long mostHeapBytes) {
+    SplitCopier(Genesis genesis, Path scratch, Path seedDirectory, LedgerMachine.Surroundings surroundings, long mostHeapBytes) {
         this.genesis = genesis;
+        this.scratch = scratch;
         this.seedDirectory = seedDirectory;
         this.surroundings = surroundings;
         this.mostHeapBytes = mostHeapBytes;
@@ -103,7 +105,7 @@ final class SplitCopier {
     }
 
     private Seed newSeed(Image image) throws IOException {
-        return new Seed(new Twin(genesis, image), seedDirectory);
+        return new Seed(new Twin(genesis, scratch, image), seedDirectory);
     }
 
     private void giveUpSeed(Throwable cause) {

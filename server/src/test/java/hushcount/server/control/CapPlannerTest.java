@@ -156,7 +156,7 @@ class CapPlannerTest {
         assertThat(listeners
                         * 2
                         / 3
-                        * ListenerBytes.atMost(day, lateness, day.caps().points()))
+                        * ListenerBytes.atMost(day, day.caps().points()))
                 .isBetween(PaperCluster.MEMORY_BYTES * 3 / 16, PaperCluster.MEMORY_BYTES * 3 / 10);
     }
 }

@@ -146,12 +146,17 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         return Ingest.decodeAnswer(on(id).ingest(request).join()).getFirst();
     }
 
-    /** Offers the events to each node in turn until one judges them. */
+    /** Offers the events to each node in turn until one judges them, with the try number that it asks for. */
     Verdicts send(int shard, Event... events) {
         return Eventually.obtain(
                 "a leader",
                 () -> Stream.of(nodes.keySet().toArray(String[]::new))
-                        .map(id -> offer(id, shard, events))
+                        .map(id -> {
+                            Ingest.Outcome first = offer(id, shard, events);
+                            return first instanceof Ingest.Fenced fenced
+                                    ? offer(id, shard, new Stamp(0, fenced.floor()), events)
+                                    : first;
+                        })
                         .filter(Ingest.Judged.class::isInstance)
                         .map(outcome -> ((Ingest.Judged) outcome).verdicts())
                         .findFirst());

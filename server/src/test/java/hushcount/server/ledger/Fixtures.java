@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import java.nio.file.Path;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -29,6 +30,9 @@ public final class Fixtures {
     public static final int DAY = 20_517;
     public static final int NOON = Minutes.firstOf(DAY) + 720;
     public static final List<String> FIELDS = List.of("track", "region");
+    /** The files there have no names. */
+    public static final Path SCRATCH = Path.of("target");
+
     public static final Genesis GENESIS = new Genesis(
             "test",
             new Genesis.HashKey(1, 2),
@@ -93,7 +97,7 @@ public final class Fixtures {
     }
 
     public static Ledger emptyLedger(Origin origin) {
-        return Ledger.empty(GENESIS, origin, origin.shards().getFirst());
+        return Ledger.empty(GENESIS, SCRATCH, origin, origin.shards().getFirst());
     }
 
     public static List<Slice> slices(Chunk chunk) {

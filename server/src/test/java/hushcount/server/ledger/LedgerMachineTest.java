@@ -48,6 +48,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     private @Nullable Ledger firstState;
     private boolean dropped;
+    private long loadBytes;
 
     @Test
     void entriesWaitForASnapshotThatTheyHaveLeftTooFarBehind() throws Exception {
@@ -118,6 +119,43 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
             assertRemembers(machine, 60);
         }
+    }
+
+    @Test
+    void archivedIdsOutlastASnapshotAndASplitAndTakeNoRoomInALoad() throws Exception {
+        List<Event> events = IntStream.range(0, 400_000)
+                .mapToObj(id -> new Event(id % 40, id, T0, "t" + id))
+                .toList();
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (var parent = machine(1);
+                var child = machine(2)) {
+            parent.reset();
+            parent.apply(0, new Entry(List.of(Fixtures.rules(RULES.day(), new Caps(50_000, 9, 0))), T0, 0, List.of()).encode());
+            assertThat(countIn(parent, events, Verdict.COUNTED)).isEqualTo(events.size());
+            long memory = parent.listenerBytes();
+            parent.snapshot(snapshot).write();
+            Manifest.seal(snapshot);
+            parent.unload();
+
+            assertThat(parent.mayLoad(Optional.of(snapshot))).isTrue();
+            assertThat(loadBytes).isBetween(1L, memory);
+            assertThat(Files.size(snapshot.resolve("ledger"))).isGreaterThan(loadBytes + 8L * events.size());
+            parent.restore(snapshot);
+            split(parent);
+            claimFirstState(2).orElseThrow().close();
+            child.restore(root.resolve("seed"));
+            int upper = (int) events.stream().filter(event -> isUpper(event.user())).count();
+            assertThat(countIn(child, events, Verdict.DUPLICATE)).isEqualTo(upper).isPositive();
+            assertThat(countIn(parent, events, Verdict.DUPLICATE)).isEqualTo(events.size() - upper);
+        }
+    }
+
+    private static int countIn(LedgerMachine machine, List<Event> events, Verdict verdict) throws IOException {
+        int count = 0;
+        for (int from = 0; from < events.size(); from += 10_000) {
+            count += judge(machine, events.subList(from, from + 10_000).stream()).count(verdict);
+        }
+        return count;
     }
 
     /** A saturated shard's fair lock may leave the background no turn. */
@@ -251,6 +289,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     @Override
     public boolean admitsLoad(int shard, long bytes) {
+        loadBytes = bytes;
         return true;
     }
 

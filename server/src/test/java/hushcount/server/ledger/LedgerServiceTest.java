@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.state.Fence;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -7,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -383,7 +383,6 @@ class LedgerServiceTest {
     }
 
     @Test
-    @KnownBug(ids = "L26", shownBy = "a first try after its resend was refused")
     void aRefusalStaysFinalAfterARescue() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             Event ordinary = new Event(1, 1, T0, "x");
@@ -402,17 +401,25 @@ class LedgerServiceTest {
             ledgers.send(1, ordinary);
             ledgers.setClock(NOON + 10);
             until(() -> ledgers.copy("c", 1).orElseThrow().sealedMinute() == NOON + 9);
-            Ingest.Outcome heldUp = Eventually.obtain(
-                    "an answer",
-                    () -> Optional.of(ledgers.offer("c", 1, new Stamp(7, 0), early))
-                            .filter(outcome -> outcome instanceof Ingest.Judged || outcome instanceof Ingest.Fenced));
-            assertThat(
-                            heldUp instanceof Ingest.Judged judged
-                                    ? judged.verdicts().verdict(0)
-                                    : Verdict.RETRY)
-                    .as("a first try after its resend was refused")
-                    .isNotEqualTo(Verdict.COUNTED);
+            assertThat(answerOf(ledgers, new Stamp(7, 0), early)).isInstanceOf(Ingest.Fenced.class);
+
+            until(() -> ledgers.copy("c", 1).orElseThrow().leader());
+            ledgers.stop("c");
+            ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(List.of("c")), 0, 0, null));
+            ledgers.start("c");
+            ledgers.send(1, ordinary);
+            assertThat(answerOf(ledgers, new Stamp(7, 0), early)).isInstanceOf(Ingest.Fenced.class);
+            assertThat(answerOf(ledgers, new Stamp(Fence.EVERY_PRODUCER, Fence.ceiling(NOON)), early))
+                    .isInstanceOf(Ingest.Fenced.class);
+            assertThat(ledgers.send(1, early).verdict(0)).isEqualTo(Verdict.COUNTED);
         }
+    }
+
+    private static Ingest.Outcome answerOf(BareLedgers ledgers, Stamp stamp, Event event) {
+        return Eventually.obtain(
+                "an answer",
+                () -> Optional.of(ledgers.offer("c", 1, stamp, event))
+                        .filter(outcome -> outcome instanceof Ingest.Judged || outcome instanceof Ingest.Fenced));
     }
 
     private static LedgerShard rescued(String survivor, long serial, LedgerShard.Place published) {

@@ -58,7 +58,7 @@ final class Backlog {
                 }
             }
         }
-        if (shed.cardinality() == batch.count()) {
+        if (!shed.isEmpty() && shed.cardinality() == batch.count()) {
             return null;
         }
         Part part = new Part(batch, shed, nowNanos);

@@ -32,7 +32,7 @@ public record DayRules(
 
     public static DayRules of(Day day, Schedule schedule) {
         boolean idsAreKept = schedule.day(day.number() - 1)
-                .filter(before -> !before.plan().calibration().parameters().hasLargeCaps(0))
+                .filter(before -> before.plan().calibration().parameters().keepsIdsAllDay())
                 .isPresent();
         return new DayRules(
                 day.number(),

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import java.nio.file.Path;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.ledger.table.ListenerDay;
@@ -16,9 +17,11 @@ final class Days {
     private record Day(int number, ListenerDay table) {}
 
     private final long salt;
+    private final Path scratch;
     private Day[] days = {};
 
-    Days(long salt) {
+    Days(long salt, Path scratch) {
+        this.scratch = scratch;
         this.salt = salt;
     }
 
@@ -38,6 +41,10 @@ final class Days {
         return Arrays.stream(days).mapToLong(day -> day.table().bytes()).sum();
     }
 
+    long archivedBytes() {
+        return Arrays.stream(days).mapToLong(day -> day.table().archivedBytes()).sum();
+    }
+
     ListenerDay get(int number) {
         return Objects.requireNonNull(find(number));
     }
@@ -45,7 +52,7 @@ final class Days {
     /** That day's table, which is made if there is none. */
     ListenerDay open(int number, Parameters parameters, HashRange range) {
         ListenerDay table = find(number);
-        return table == null ? add(number, ListenerDay.empty(salt, parameters, range)) : table;
+        return table == null ? add(number, ListenerDay.empty(salt, scratch, parameters, range)) : table;
     }
 
     @Nullable
@@ -73,12 +80,12 @@ final class Days {
 
     void readLayouts(ByteReader in) {
         for (int left = in.readCount(); left > 0; left--) {
-            add(in.readInt(), ListenerDay.readLayout(salt, in));
+            add(in.readInt(), ListenerDay.readLayout(salt, scratch, in));
         }
     }
 
     /**
-     * Lets go of what the shard's time has made needless. An id expires once the whole minute in which it was counted is
+     * Lets go of what the shard's time has made needless. Where ids expire, one does so once the whole minute in which it was counted is
      * behind the horizon, so the event itself is late by then.
      */
     void follow(Standing now) {

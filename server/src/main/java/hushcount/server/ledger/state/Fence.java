@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.server.view.LedgerShard;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Stamp;
@@ -11,7 +12,13 @@ import java.util.TreeMap;
  * stands for all producers that it does not list. Forgetting one raises the floor, so no fence is ever lowered.
  */
 public final class Fence {
+    /** A stamp in this name raises the floor. Only a shard's leader may log one. */
+    public static final long EVERY_PRODUCER = Long.MIN_VALUE;
+
     static final int MOST_PRODUCERS = 4096;
+
+    /** Room for the tries that one producer gives up between two rescues of one minute. */
+    private static final int TRY_BITS = 20;
 
     private final Map<Long, Long> aboveFloor = new TreeMap<>();
     private long floor;
@@ -23,12 +30,24 @@ public final class Fence {
         return (long) openMinute << Integer.SIZE;
     }
 
+    /**
+     * Above the numbers that producers had reached before that order, from earlier orders' floors too, and far below every
+     * shard's ceiling. The lost copies may have refused events whose earlier tries are still on their way.
+     */
+    public static long floorAfter(LedgerShard.Rescue order) {
+        return ceiling(order.nextMinute()) / 2 + (order.serial() << TRY_BITS);
+    }
+
     long floor() {
         return floor;
     }
 
     /** Whether a batch may be judged. If so, its producer's lower numbers are shut out from now on. */
     boolean admit(Stamp stamp) {
+        if (stamp.producer() == EVERY_PRODUCER) {
+            raiseFloor(stamp.number());
+            return false;
+        }
         long least = aboveFloor.getOrDefault(stamp.producer(), floor);
         if (stamp.number() > least) {
             aboveFloor.put(stamp.producer(), stamp.number());
@@ -41,7 +60,11 @@ public final class Fence {
 
     /** Half at once, since each rise of the floor costs the producers below it a round trip. */
     private void forgetLowerHalf() {
-        floor = aboveFloor.values().stream().sorted().toList().get(MOST_PRODUCERS / 2);
+        raiseFloor(aboveFloor.values().stream().sorted().toList().get(MOST_PRODUCERS / 2));
+    }
+
+    private void raiseFloor(long least) {
+        floor = Math.max(floor, least);
         aboveFloor.values().removeIf(number -> number <= floor);
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.RuleVersions;
+import java.nio.file.Path;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's state machine. The same entries give the same verdicts and chunks, byte for byte, whenever images were
- * taken or restored. It has no clock, thread or file, and is not thread-safe.
+ * taken or restored. It has no clock or thread, no files but scratch, and is not thread-safe.
  */
 public final class Ledger implements AutoCloseable {
     /**
@@ -57,8 +59,8 @@ public final class Ledger implements AutoCloseable {
     private final Judge judge;
     private Standing standing;
 
-    private Ledger(Genesis genesis, Standing standing, Outflow outflow, Fence fence) {
-        this(genesis, standing, outflow, fence, new Days(genesis.countKey().k0()));
+    private Ledger(Genesis genesis, Path scratch, Standing standing, Outflow outflow, Fence fence) {
+        this(genesis, standing, outflow, fence, new Days(genesis.countKey().k0(), scratch));
     }
 
     private Ledger(Genesis genesis, Standing standing, Outflow outflow, Fence fence, Days days) {
@@ -70,29 +72,31 @@ public final class Ledger implements AutoCloseable {
         this.judge = new Judge(genesis.countKey(), days, outflow);
     }
 
-    public static Ledger empty(Genesis genesis, Origin origin, Origin.Shard shard) {
+    /** @param scratch a directory for files with no name, which is made if heavy listeners' ids need it */
+    public static Ledger empty(Genesis genesis, Path scratch, Origin origin, Origin.Shard shard) {
         return new Ledger(
                 genesis,
+                scratch,
                 new Standing(shard.range(), origin.firstMinute(), 0, origin.notBeforeMillis(), List.of(), List.of()),
                 new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute())),
                 new Fence());
     }
 
     /** Starts from an {@link Image}'s first piece; {@link #load} must get the others. */
-    public static Ledger restore(Genesis genesis, byte[] firstPiece) {
+    public static Ledger restore(Genesis genesis, Path scratch, byte[] firstPiece) {
         ByteReader in = new ByteReader(firstPiece);
-        Ledger ledger = readHead(genesis, in);
+        Ledger ledger = readHead(genesis, scratch, in);
         ledger.days.readLayouts(in);
         return ledger;
     }
 
     /** Starts from the first piece of a format-1 image; {@link #loadFormatOne} must get the others. */
-    static Ledger restoreFormatOne(Genesis genesis, byte[] firstPiece) {
-        return readHead(genesis, new ByteReader(firstPiece));
+    static Ledger restoreFormatOne(Genesis genesis, Path scratch, byte[] firstPiece) {
+        return readHead(genesis, scratch, new ByteReader(firstPiece));
     }
 
-    private static Ledger readHead(Genesis genesis, ByteReader in) {
-        return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
+    private static Ledger readHead(Genesis genesis, Path scratch, ByteReader in) {
+        return new Ledger(genesis, scratch, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
     }
 
     public void load(byte[] piece) {
@@ -106,7 +110,7 @@ public final class Ledger implements AutoCloseable {
         // A day that is over has left no rules, and any exact table will do for its ids.
         Parameters parameters = standing.rulesOf(day)
                 .map(rules -> rules.calibration().parameters())
-                .orElse(Parameters.DEFAULT.withCaps(new Caps(1, 1, 0)));
+                .orElse(Parameters.DEFAULT.withCaps(new Caps(1, 1, 0)).withVersions(RuleVersions.FIRST));
         FormatOne.load(days.open(day, parameters, standing.range()), in);
         tidy();
     }
@@ -134,6 +138,11 @@ public final class Ledger implements AutoCloseable {
     /** The memory that the listeners take. */
     public long listenerBytes() {
         return days.bytes();
+    }
+
+    /** What their older ids take on disk, and in an image. */
+    public long archivedBytes() {
+        return days.archivedBytes();
     }
 
     /** Takes a short step that frees memory, and says whether there was one. It changes nothing that entries lead to. */

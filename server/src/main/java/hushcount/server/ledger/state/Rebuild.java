@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import java.nio.file.Path;
 import hushcount.server.identity.Genesis;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,24 +22,26 @@ public final class Rebuild implements AutoCloseable {
     }
 
     private final Genesis genesis;
+    private final Path scratch;
     private final boolean formatOne;
     private Part part = Part.IMAGE;
     private @Nullable Ledger ledger;
     private boolean lackedRoom;
 
-    public Rebuild(Genesis genesis) {
-        this(genesis, false);
+    public Rebuild(Genesis genesis, Path scratch) {
+        this(genesis, scratch, false);
     }
 
     /** With {@code formatOne}, the image's pieces have the first stored format. */
-    public Rebuild(Genesis genesis, boolean formatOne) {
+    public Rebuild(Genesis genesis, Path scratch, boolean formatOne) {
         this.genesis = genesis;
+        this.scratch = scratch;
         this.formatOne = formatOne;
     }
 
     public void add(byte[] record) {
         if (ledger == null) {
-            ledger = formatOne ? Ledger.restoreFormatOne(genesis, record) : Ledger.restore(genesis, record);
+            ledger = formatOne ? Ledger.restoreFormatOne(genesis, scratch, record) : Ledger.restore(genesis, scratch, record);
         } else if (record.length == 0) {
             part = part == Part.IMAGE ? Part.ENTRIES : Part.HANDOVER;
         } else {

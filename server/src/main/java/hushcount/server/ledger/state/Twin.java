@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import java.nio.file.Path;
 import hushcount.server.identity.Genesis;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,9 +18,9 @@ public final class Twin implements AutoCloseable {
     private boolean upset;
 
     /** Takes over the image. */
-    public Twin(Genesis genesis, Image image) {
+    public Twin(Genesis genesis, Path scratch, Image image) {
         this.image = image;
-        this.rebuild = new Rebuild(genesis);
+        this.rebuild = new Rebuild(genesis, scratch);
     }
 
     /** Queues an entry that the first ledger has applied, and that did not split it. */

@@ -6,6 +6,7 @@ import static hushcount.server.ledger.table.EventLists.UNCOUNTED;
 /** Collects events of different listeners, and then adds them to one table together. */
 final class Additions {
     private final Slots table;
+    private final ListShape shape;
     private final int keyIndex;
     private final Found found;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -29,6 +30,7 @@ final class Additions {
 
     Additions(Slots table, int keyIndex, Found found) {
         this.table = table;
+        this.shape = table.layout.shape();
         this.keyIndex = keyIndex;
         this.found = found;
     }
@@ -72,7 +74,7 @@ final class Additions {
             newcomers[newcomer] = event;
             newcomer += Bits.ifZero(found.numbers[event]);
             growing[grows] = event;
-            grows += EventLists.chunksNeeded(listed);
+            grows += shape.chunksNeeded(listed);
             listing[lists] = event;
             unpacked[at - lists] = event;
             lists += Bits.ifNegative(~listed);
@@ -110,13 +112,13 @@ final class Additions {
 
     private void locateRests() {
         for (int at = 0, count = listingCount; at < count; at++) {
-            rests[at] = EventLists.endOfRest(found.pieces[listing[at]], found.listed[listing[at]]);
+            rests[at] = shape.endOfRest(found.pieces[listing[at]], found.listed[listing[at]]);
         }
     }
 
     /** Returns how many lists are now full. */
     private int appendToLists(EventBlock block) {
-        int[] keys = block.keys[keyIndex];
+        long[] keys = block.keys[keyIndex];
         int full = 0;
         for (int at = 0, count = listingCount; at < count; at++) {
             int event = listing[at];
@@ -125,7 +127,7 @@ final class Additions {
             Head.setCapState(found.heads[event], found.capStates[event]);
             Head.setListed(found.heads[event], listed + 1);
             int uncounted = ifUncounted(minute);
-            EventLists.put(found.pieces[event], listed, block.ids[event] ^ uncounted, keys[event] & ~uncounted, minute);
+            EventLists.put(shape, found.pieces[event], listed, block.ids[event] ^ uncounted, keys[event] & ~uncounted, minute);
             filled[full] = event;
             full += Bits.ifZero(EventLists.MOST_EVENTS - 1 - listed);
         }

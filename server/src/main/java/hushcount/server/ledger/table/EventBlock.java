@@ -12,17 +12,17 @@ public final class EventBlock {
     final int[] tags = events.listenerTags;
     final long[] ids = events.fingerprints;
     /** By key index, and then by event. */
-    final int[][] keys;
+    final long[][] keys;
 
     public EventBlock(int mostKeys) {
-        this.keys = new int[mostKeys][CAPACITY];
+        this.keys = new long[mostKeys][CAPACITY];
     }
 
     /** A key's fingerprint depends on the listener too, so that no two keys are confused for everyone. */
     public void setKeys(int keyIndex, long[] keyHashes, int from, int to) {
-        int[] fingerprints = keys[keyIndex];
+        long[] fingerprints = keys[keyIndex];
         for (int event = from; event < to; event++) {
-            fingerprints[event] = Scramble.spread(keyHashes[event], hashes[event]);
+            fingerprints[event] = Scramble.of(keyHashes[event] ^ hashes[event]);
         }
     }
 }

@@ -5,18 +5,18 @@ import static hushcount.server.ledger.table.Memory.LINE_BYTES;
 import java.util.Arrays;
 
 /**
- * A listener's first events, each with its id, key and minute in 14 bytes. They fill the listener's record and then a
+ * A listener's first events, each with its id, key and minute in 16 bytes. They fill the listener's record and then a
  * chain of chunks, and never move. 16 bits of an event's id and of its key, its marks, lie apart from its rest, so a
  * search reads one cache line of each chunk. A piece is named by the address of its marks.
  *
  * <pre>
- * record: head (24), a piece with room for 7 events
- * chunk:  a piece with room for 4 in one line, if it is the list's first, or else for 13 in three
+ * record: head (24), a piece with room for 6 events
+ * chunk:  a piece with room for 3 in one line, if it is the list's first, or else for 11 in three
  * piece:  link (4), its events' marks (4 each), their rests
- * rest:   minute (2), the id's other bits (6), the key's other bits (2)
+ * rest:   minute (2), the id's other bits (6), the key's other bits (4)
  * </pre>
  *
- * <p>A link is the number of a chunk's first line plus one, or 0. A record's leads to its newest chunk, and a chunk's to
+ * <p>An earlier {@link ListShape} has 2 bytes less of the key, and more events in a piece. A link is the number of a chunk's first line plus one, or 0. A record's leads to its newest chunk, and a chunk's to
  * the one before. A piece's <i>end</i> is the number of events in it and in the older ones.
  */
 final class EventLists {
@@ -24,49 +24,29 @@ final class EventLists {
     static final int UNCOUNTED = 0x8000;
 
     static final int LINK_BYTES = 4;
-    static final int IN_RECORD = 7;
-    private static final int IN_SHORT_CHUNK = 4;
-    private static final int IN_CHUNK = 13;
     private static final int CHUNK_LINES = 3;
-    private static final int BEFORE_CHUNKS = IN_RECORD + IN_SHORT_CHUNK;
     /** Enough for all that the default caps let a listener have counted and tallied. */
-    static final int MOST_EVENTS = BEFORE_CHUNKS + 13 * IN_CHUNK;
+    static final int MOST_EVENTS = 180;
 
-    private static final int REST_BYTES = 10;
     private static final int MARK_MASK = 0xffff;
     private static final long EACH_LANE = 0x0001_0001_0001_0001L;
     private static final long LANE_SIGNS = EACH_LANE << 15;
 
-    // By an event's number in its list: its place in its piece, and the offset of its rest. Any byte is an index.
-    private static final int[] PLACES = new int[1 << Byte.SIZE];
-    private static final int[] RESTS = new int[1 << Byte.SIZE];
-    private static final int[] BEGINS_CHUNK = new int[1 << Byte.SIZE];
-
-    static {
-        for (int start = 0, room = IN_RECORD; start < MOST_EVENTS; ) {
-            BEGINS_CHUNK[start] = Integer.signum(start);
-            for (int place = 0; place < room; place++) {
-                PLACES[start + place] = place;
-                RESTS[start + place] = Integer.BYTES * room + REST_BYTES * place;
-            }
-            start += room;
-            room = start == IN_RECORD ? IN_SHORT_CHUNK : IN_CHUNK;
-        }
-    }
-
     /** Takes the events of a list. */
     interface Visitor {
-        void event(long id, int key, int minute);
+        void event(long id, long key, int minute);
     }
 
     final Region lines;
+    private final ListShape shape;
     private int deadLines;
     /** The links of dead long chunks that are known, and so can be used again. */
     private int[] spare = {};
 
     private int spareCount;
 
-    EventLists(PagePool pool) {
+    EventLists(PagePool pool, ListShape shape) {
+        this.shape = shape;
         lines = new Region(pool, LINE_BYTES);
     }
 
@@ -87,12 +67,7 @@ final class EventLists {
         return lines.address(link - 1) + LINK_BYTES;
     }
 
-    /** The end of the piece before the one with this end. */
-    static int startOfPiece(int end) {
-        return end - 1 - PLACES[end - 1 & 0xff];
-    }
-
-    static long pattern(long id, int key) {
+    static long pattern(long id, long key) {
         long marks = Integer.toUnsignedLong(marksOf(id, key));
         return marks << Integer.SIZE | marks;
     }
@@ -137,20 +112,20 @@ final class EventLists {
     }
 
     /** Where the rest of the first match lies. */
-    static long restOfMatch(long piece, int end, long matches) {
-        return rest(piece, Math.min(startOfPiece(end) + placeOf(matches), end - 1));
+    static long restOfMatch(ListShape shape, long piece, int end, long matches) {
+        return shape.rest(piece, Math.min(shape.startOfPiece(end) + placeOf(matches), end - 1));
     }
 
     /** Adds a piece's matches to what the other pieces have answered, in the form of {@link Found#answers}. */
-    static int check(long piece, int end, long matches, long id, int key, int firstLiveMinute, int answerSoFar) {
+    static int check(ListShape shape, long piece, int end, long matches, long id, long key, int firstLiveMinute, int answerSoFar) {
         int answer = answerSoFar;
         for (long left = matches; left != 0 && answer >= 0; left &= left - 1) {
-            int event = startOfPiece(end) + placeOf(left);
+            int event = shape.startOfPiece(end) + placeOf(left);
             if (event < end) {
-                int minute = minute(piece, event);
+                int minute = minute(shape, piece, event);
                 if ((Long.numberOfTrailingZeros(left) & Character.SIZE) != 0) {
-                    answer = minute < UNCOUNTED && key(piece, event) == key ? Plays.after(answer, minute) : answer;
-                } else if (id(piece, event) == id && (minute & ~UNCOUNTED) >= firstLiveMinute) {
+                    answer = minute < UNCOUNTED && key(shape, piece, event) == (key & shape.keyBits) ? Plays.after(answer, minute) : answer;
+                } else if (id(shape, piece, event) == id && (minute & ~UNCOUNTED) >= firstLiveMinute) {
                     answer = ~(minute & ~UNCOUNTED);
                 }
             }
@@ -159,12 +134,12 @@ final class EventLists {
     }
 
     /** What {@link ListSearch} finds for one event. */
-    int search(long head, long id, int key, int firstLiveMinute) {
+    int search(long head, long id, long key, int firstLiveMinute) {
         int answer = 0;
         long piece = firstPiece(head);
-        for (int end = Head.listed(head); end > 0; end = startOfPiece(end)) {
+        for (int end = Head.listed(head); end > 0; end = shape.startOfPiece(end)) {
             piece = before(piece, head);
-            answer = check(piece, end, compare(piece, pattern(id, key)), id, key, firstLiveMinute, answer);
+            answer = check(shape, piece, end, compare(piece, pattern(id, key)), id, key, firstLiveMinute, answer);
         }
         return answer;
     }
@@ -172,11 +147,6 @@ final class EventLists {
     /** Leads from a record's piece through its chunks, newest first, and back to itself. */
     private long before(long piece, long head) {
         return link(piece) == 0 ? firstPiece(head) : piece(link(piece));
-    }
-
-    /** 1 if the newest piece of a list with so many events is full, and else 0, as for {@link Head#UNPACKED}. */
-    static int chunksNeeded(int listed) {
-        return BEGINS_CHUNK[listed & 0xff];
     }
 
     /** Gives a full list a further chunk, and returns its piece. */
@@ -188,29 +158,26 @@ final class EventLists {
         return piece;
     }
 
-    /** The last byte that the event with this number takes in its piece. */
-    static long endOfRest(long piece, int event) {
-        return rest(piece, event) + REST_BYTES - 1;
-    }
-
     /** Writes the event with this number. It overwrites nothing that mattered. */
-    static void put(long piece, int event, long id, int key, int minute) {
-        long rest = rest(piece, event);
-        Memory.putInt(piece, marksOffset(event), marksOf(id, key));
+    static void put(ListShape shape, long piece, int event, long id, long key, int minute) {
+        long rest = shape.rest(piece, event);
+        Memory.putInt(piece, shape.marksOffset(event), marksOf(id, key));
         Memory.putLong(rest, 0, (id & ~MARK_MASK) | minute);
-        Memory.putChar(rest, Long.BYTES, key >>> Character.SIZE);
+        // With short keys, the second overwrites the first.
+        Memory.putChar(rest, shape.restBytes - Character.BYTES, (int) key >>> Character.SIZE);
+        Memory.putChar(rest, Long.BYTES, (int) (key >>> (3 * Character.SIZE)));
     }
 
     /** What {@link Additions} do for one event. */
-    void append(long head, long id, int key, int minute) {
+    void append(long head, long id, long key, int minute) {
         int listed = Head.listed(head);
-        put(chunksNeeded(listed) > 0 ? grow(head) : before(firstPiece(head), head), listed, id, key, minute);
+        put(shape, shape.chunksNeeded(listed) > 0 ? grow(head) : before(firstPiece(head), head), listed, id, key, minute);
         Head.setListed(head, listed + 1);
     }
 
     void removeLast(long head) {
         int listed = Head.listed(head) - 1;
-        if (chunksNeeded(listed) > 0) {
+        if (shape.chunksNeeded(listed) > 0) {
             setLink(firstPiece(head), link(before(firstPiece(head), head)));
             deadLines += linesOfChunk(listed + 1);
         }
@@ -220,10 +187,10 @@ final class EventLists {
     /** Visits the events, the newest piece's first. */
     void forEach(long head, Visitor visitor) {
         long piece = firstPiece(head);
-        for (int end = Head.listed(head); end > 0; end = startOfPiece(end)) {
+        for (int end = Head.listed(head); end > 0; end = shape.startOfPiece(end)) {
             piece = before(piece, head);
-            for (int event = startOfPiece(end); event < end; event++) {
-                visitor.event(id(piece, event), key(piece, event), minute(piece, event));
+            for (int event = shape.startOfPiece(end); event < end; event++) {
+                visitor.event(id(shape, piece, event), key(shape, piece, event), minute(shape, piece, event));
             }
         }
     }
@@ -231,9 +198,9 @@ final class EventLists {
     /** Marks the listener as unpacked, and clears its record past the head. */
     void drop(long head) {
         int link = link(firstPiece(head));
-        for (int end = Head.listed(head); end > BEFORE_CHUNKS; end = startOfPiece(end)) {
+        for (int end = Head.listed(head); end > shape.beforeLongChunks; end = shape.startOfPiece(end)) {
             if (spareCount == spare.length) {
-                spare = Arrays.copyOf(spare, 2 * spareCount + IN_CHUNK);
+                spare = Arrays.copyOf(spare, 2 * spareCount + shape.inLongChunk);
             }
             spare[spareCount++] = link;
             link = link(piece(link));
@@ -256,7 +223,7 @@ final class EventLists {
     /** Takes in copies of the chunks that a record links to among other lists, and makes it link to those. */
     void adopt(long head, EventLists from) {
         long piece = firstPiece(head);
-        for (int end = Head.listed(head); end > IN_RECORD; end = startOfPiece(end)) {
+        for (int end = Head.listed(head); end > shape.inRecord; end = shape.startOfPiece(end)) {
             int link = lines.addInOnePage(linesOfChunk(end)) + 1;
             Memory.copy(from.piece(link(piece)) - LINK_BYTES, piece(link) - LINK_BYTES, linesOfChunk(end) * LINE_BYTES);
             setLink(piece, link);
@@ -276,40 +243,35 @@ final class EventLists {
         }
     }
 
-    private static int linesOfChunk(int end) {
-        return end <= BEFORE_CHUNKS ? 1 : CHUNK_LINES;
+    private int linesOfChunk(int end) {
+        return end <= shape.beforeLongChunks ? 1 : CHUNK_LINES;
     }
 
-    private static int linesOfList(int listed) {
-        return listed <= IN_RECORD ? 0 : 1 + CHUNK_LINES * Math.ceilDiv(listed - BEFORE_CHUNKS, IN_CHUNK);
+    private int linesOfList(int listed) {
+        return listed <= shape.inRecord ? 0 : 1 + CHUNK_LINES * Math.ceilDiv(listed - shape.beforeLongChunks, shape.inLongChunk);
     }
 
     private static void setLink(long piece, int link) {
         Memory.putInt(piece - LINK_BYTES, 0, link);
     }
 
-    private static int marksOf(long id, int key) {
-        return key << Character.SIZE | ((int) id & MARK_MASK);
+    private static int marksOf(long id, long key) {
+        return (int) (key >>> Integer.SIZE) << Character.SIZE | ((int) id & MARK_MASK);
     }
 
-    private static int marksOffset(int event) {
-        return Integer.BYTES * PLACES[event & 0xff];
+    private static int minute(ListShape shape, long piece, int event) {
+        return Memory.getChar(shape.rest(piece, event), 0);
     }
 
-    private static long rest(long piece, int event) {
-        return piece + RESTS[event & 0xff];
+    private static long id(ListShape shape, long piece, int event) {
+        return (Memory.getLong(shape.rest(piece, event), 0) & ~MARK_MASK) | Memory.getChar(piece, shape.marksOffset(event));
     }
 
-    private static int minute(long piece, int event) {
-        return Memory.getChar(rest(piece, event), 0);
-    }
-
-    private static long id(long piece, int event) {
-        return (Memory.getLong(rest(piece, event), 0) & ~MARK_MASK) | Memory.getChar(piece, marksOffset(event));
-    }
-
-    private static int key(long piece, int event) {
-        return Memory.getChar(rest(piece, event), Long.BYTES) << Character.SIZE
-                | Memory.getChar(piece, marksOffset(event) + Character.BYTES);
+    private static long key(ListShape shape, long piece, int event) {
+        long rest = shape.rest(piece, event);
+        return ((long) Memory.getChar(rest, Long.BYTES) << (3 * Character.SIZE)
+                        | (long) Memory.getChar(piece, shape.marksOffset(event) + Character.BYTES) << Integer.SIZE
+                        | (long) Memory.getChar(rest, shape.restBytes - Character.BYTES) << Character.SIZE)
+                & shape.keyBits;
     }
 }

@@ -5,7 +5,7 @@ import hushcount.wire.LittleEndian;
 import java.util.Arrays;
 
 /**
- * Loads the listeners of a format-1 image into an exact {@link ListenerDay}. A piece has sheets, or notes that undo what
+ * Loads the listeners of a format-1 image into a {@link ListenerDay} of the first cap rule. A piece has sheets, or notes that undo what
  * happened to them while the image was written.
  *
  * <pre>
@@ -84,7 +84,7 @@ public final class FormatOne {
             switch (kind) {
                 case EVENTS -> {
                     int key = LittleEndian.getInt(back, at + Long.BYTES) << Character.SIZE | readMark(front);
-                    slot.lists.append(head, fingerprint, key, minute);
+                    slot.lists.append(head, fingerprint, (long) key << Integer.SIZE, minute);
                 }
                 case IDS -> slot.ids.add(listener, fingerprint, minute & ~EventLists.UNCOUNTED);
                 default -> setKeyState(kind == KEYS ? 0 : 1, hash, tag, (int) fingerprint, value);
@@ -120,7 +120,7 @@ public final class FormatOne {
     private void setKeyState(int table, long hash, int tag, int key, int state) {
         if (table < day.tables.size()) {
             turnTo(table, hash, tag);
-            slot.setExactPlays(listener, key, day.tables.get(table).layout.spaced() ? state : Plays.of(state, 0));
+            slot.setExactPlays(listener, (long) key << Integer.SIZE, day.tables.get(table).layout.spaced() ? state : Plays.of(state, 0));
         }
     }
 

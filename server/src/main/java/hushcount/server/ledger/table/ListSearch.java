@@ -5,6 +5,7 @@ import static hushcount.server.ledger.table.EventBlock.CAPACITY;
 /** Seeks a block's ids and keys in their listeners' {@link EventLists}, one piece of all the lists at a time. */
 final class ListSearch {
     private final Slots table;
+    private final ListShape shape;
     private final Found found;
     private final Prefetcher prefetcher = new Prefetcher();
 
@@ -42,11 +43,12 @@ final class ListSearch {
 
     ListSearch(Slots table, Found found) {
         this.table = table;
+        this.shape = table.layout.shape();
         this.found = found;
     }
 
     /** The listeners' heads must have been read. */
-    void search(long[] ids, int[] keys, int from, int to) {
+    void search(long[] ids, long[] keys, int from, int to) {
         scanRecords(ids, keys, from, to);
         noteMatchingRecords();
         locateNewest();
@@ -61,7 +63,7 @@ final class ListSearch {
         checkMatches(ids, keys);
     }
 
-    private void scanRecords(long[] ids, int[] keys, int from, int to) {
+    private void scanRecords(long[] ids, long[] keys, int from, int to) {
         int matched = 0;
         int goingOn = 0;
         for (int event = from; event < to; event++) {
@@ -72,7 +74,7 @@ final class ListSearch {
             matching.events[matched] = event;
             matched += Bits.ifAny(EventLists.scanRecord(piece, pattern)) & Bits.ifNegative(-found.listed[event]);
             next.events[goingOn] = event;
-            goingOn += Bits.ifNegative(EventLists.IN_RECORD - found.listed[event]);
+            goingOn += Bits.ifNegative(shape.inRecord - found.listed[event]);
         }
         matching.size = matched;
         next.size = goingOn;
@@ -81,7 +83,7 @@ final class ListSearch {
     private void noteMatchingRecords() {
         for (int at = 0, count = matching.size; at < count; at++) {
             int event = matching.events[at];
-            matching.set(at, event, found.pieces[event], Math.min(found.listed[event], EventLists.IN_RECORD));
+            matching.set(at, event, found.pieces[event], Math.min(found.listed[event], shape.inRecord));
         }
     }
 
@@ -109,20 +111,20 @@ final class ListSearch {
             int link = EventLists.link(piece);
             matching.set(matched, event, piece, end);
             matched += Bits.ifAny(EventLists.scanChunk(piece, patterns[event]));
-            next.set(goingOn, event, link, EventLists.startOfPiece(end));
+            next.set(goingOn, event, link, shape.startOfPiece(end));
             goingOn += Bits.ifNegative(-link);
         }
         matching.size = matched;
         next.size = goingOn;
     }
 
-    private void checkMatches(long[] ids, int[] keys) {
+    private void checkMatches(long[] ids, long[] keys) {
         locateRests();
         prefetcher.fetch(rests, 0, matching.size);
         int firstLiveMinute = table.firstLiveMinute();
         for (int at = 0, count = matching.size; at < count; at++) {
             int event = matching.events[at];
-            found.answers[event] = EventLists.check(
+            found.answers[event] = EventLists.check(shape, 
                     matching.addresses[at],
                     matching.ends[at],
                     matches[at],
@@ -137,7 +139,7 @@ final class ListSearch {
     private void locateRests() {
         for (int at = 0, count = matching.size; at < count; at++) {
             matches[at] = EventLists.compare(matching.addresses[at], patterns[matching.events[at]]);
-            rests[at] = EventLists.restOfMatch(matching.addresses[at], matching.ends[at], matches[at]);
+            rests[at] = EventLists.restOfMatch(shape, matching.addresses[at], matching.ends[at], matches[at]);
         }
     }
 }

@@ -1,7 +1,6 @@
 package hushcount.server.ledger.table;
 
 import hushcount.privacy.Parameters;
-import java.time.Duration;
 import java.util.stream.IntStream;
 
 /** What a listener's day takes in one copy of the tables, for planning. It reads no table. */
@@ -10,28 +9,33 @@ public final class ListenerBytes {
     /** A record, and half a chunk that is still empty. */
     private static final int PER_LIST = Head.RECORD_BYTES + 96;
 
-    private static final double PER_LISTED_EVENT = 15;
+    private static final double PER_LISTED_EVENT = 17.5;
     /** An id or a key, in a table at its usual load. */
     private static final double PER_ENTRY = 15;
 
-    private static final double PER_FILTERED_PLAY = 1.6;
-    /** The share of a day's events that falls within an hour's lateness, at the peak of a daily rhythm. */
-    private static final double LIVE_SHARE = 0.07;
+    private static final double PER_FILTERED_PLAY = 2.6;
+    /** Its bits in the archive's filter, and a share of the entries that wait for the next archive. */
+    private static final double PER_ARCHIVED_ID = IdArchive.FILTER_BITS_PER_ID / 8.0 + PER_ENTRY * Slot.ARCHIVE_GROWTH / 2;
 
     private ListenerBytes() {}
 
     /**
      * For a listener whose counted events all have keys of their own, which takes the most. With large caps it holds for
-     * the mean of many listeners at the day's peak.
+     * the mean of many listeners.
      */
-    public static long atMost(Parameters day, Duration lateness, int countedEvents) {
-        double liveShare = Math.clamp(LIVE_SHARE * lateness.toMinutes() / 60, LIVE_SHARE, 1);
+    public static long atMost(Parameters day, int countedEvents) {
         return (long) IntStream.range(0, day.keys().size())
-                .mapToDouble(key -> IN_INDEX + inTable(Layout.of(day, key), liveShare, countedEvents))
+                .mapToDouble(key -> IN_INDEX + inTable(Layout.of(day, key), countedEvents))
                 .sum();
     }
 
-    private static double inTable(Layout layout, double liveShare, int events) {
+    /** What its ids take on disk beside that memory. */
+    public static long archived(Parameters day, int countedEvents) {
+        boolean archives = day.hasLargeCaps(0) && countedEvents >= EventLists.MOST_EVENTS;
+        return archives ? (long) IdFile.RECORD_BYTES * countedEvents : 0;
+    }
+
+    private static double inTable(Layout layout, int events) {
         if (!layout.hasLists()) {
             return Head.BARE_RECORD_BYTES + PER_ENTRY * events;
         }
@@ -40,7 +44,7 @@ public final class ListenerBytes {
             return listed;
         }
         double perEvent =
-                layout.bounded() ? PER_FILTERED_PLAY + (layout.ids() ? liveShare * PER_ENTRY : 0) : 2 * PER_ENTRY;
+                layout.bounded() ? PER_FILTERED_PLAY + (layout.ids() ? PER_ARCHIVED_ID : 0) : 2 * PER_ENTRY;
         // Every listener passes through a full list.
         return Math.max(listed, Head.RECORD_BYTES + perEvent * events);
     }

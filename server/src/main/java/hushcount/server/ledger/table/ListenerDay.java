@@ -1,5 +1,6 @@
 package hushcount.server.ledger.table;
 
+import java.nio.file.Path;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Parameters;
 import hushcount.wire.ByteReader;
@@ -23,31 +24,31 @@ public final class ListenerDay implements AutoCloseable {
     /** By key index. */
     private Lookup[] lookups;
 
-    private ListenerDay(long salt, List<Layout> layouts, int keys) {
+    private ListenerDay(long salt, Path scratch, List<Layout> layouts, int keys) {
         tables = new ArrayList<>(
-                layouts.stream().map(layout -> new Slots(layout, salt)).toList());
+                layouts.stream().map(layout -> new Slots(layout, salt, scratch)).toList());
         lookups = IntStream.range(0, keys)
                 .mapToObj(key -> new Lookup(tables.get(Math.min(key, tables.size() - 1)), key))
                 .toArray(Lookup[]::new);
     }
 
     /** The salt is unknown to producers, so that they cannot crowd one line, and the same for all who share dumps. */
-    public static ListenerDay empty(long salt, Parameters parameters, HashRange range) {
+    public static ListenerDay empty(long salt, Path scratch, Parameters parameters, HashRange range) {
         int keys = parameters.keys().size();
         List<Layout> layouts = IntStream.range(0, Math.max(parameters.capRules(), Math.min(keys, 2)))
                 .mapToObj(key -> Layout.of(parameters, key))
                 .toList();
-        ListenerDay day = new ListenerDay(salt, layouts, keys);
+        ListenerDay day = new ListenerDay(salt, scratch, layouts, keys);
         day.tables.forEach(table -> table.append(range).begin());
         return day;
     }
 
     /** Takes what {@link #writeLayout} wrote. It must then {@link #load} a dump of each table. */
-    public static ListenerDay readLayout(long salt, ByteReader in) {
+    public static ListenerDay readLayout(long salt, Path scratch, ByteReader in) {
         int keys = in.readVarint();
         List<Layout> layouts =
                 Stream.generate(() -> Layout.readFrom(in)).limit(in.readCount()).toList();
-        return new ListenerDay(salt, layouts, keys);
+        return new ListenerDay(salt, scratch, layouts, keys);
     }
 
     public void writeLayout(ByteWriter out) {
@@ -57,6 +58,11 @@ public final class ListenerDay implements AutoCloseable {
 
     public long bytes() {
         return tables.stream().mapToLong(Slots::bytes).sum();
+    }
+
+    /** What is on disk, and in a dump, beside that memory. */
+    public long archivedBytes() {
+        return tables.getFirst().archivedBytes();
     }
 
     /** Looks some of a block's events up. Their listeners must be in the range. */
@@ -144,7 +150,7 @@ public final class ListenerDay implements AutoCloseable {
         }
     }
 
-    /** With large caps, ids that were counted before this minute of the day no longer match. */
+    /** With large caps under the second cap rule, ids that were counted before this minute of the day no longer match. */
     public void expireIdsBefore(int minuteOfDay) {
         tables.forEach(table -> table.expireIdsBefore(minuteOfDay));
     }

@@ -31,7 +31,7 @@ final class Lookup {
 
     /** Fills in {@link #found}. */
     void find(EventBlock block, int from, int to) {
-        int[] keys = block.keys[keyIndex];
+        long[] keys = block.keys[keyIndex];
         listeners.find(block, from, to);
         int count = readHeads(from, to);
         if (count < to - from) {

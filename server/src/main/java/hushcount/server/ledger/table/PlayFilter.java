@@ -66,11 +66,11 @@ final class PlayFilter {
         Memory.putChar(head, BEGAN, firstMinute);
         Memory.putInt(head, IN_NEWEST, plays);
         Memory.putInt(head, IN_ALL, plays);
-        addFilter(head, (plays + Math.max(expectedPlays(head, minute), PLAYS_BETWEEN_CHECKS)) * FIRST_SIZE);
+        addFilter(head, (plays + Math.max(expectedPlays(head, minute), PLAYS_BETWEEN_CHECKS)) * (expectsSurges() ? FIRST_LEFT_AT : FIRST_SIZE));
     }
 
-    void restore(long head, int key, int playsBefore, int minute) {
-        enter(head, key, playsBefore, minute);
+    void restore(long head, long key, int playsBefore, int minute) {
+        enter(head, shorten(key), playsBefore, minute);
     }
 
     private static int filters(long head) {
@@ -78,21 +78,22 @@ final class PlayFilter {
     }
 
     /** The key's {@link Plays} or more, up to {@link #MOST_PLAYS}. */
-    int get(long head, int key) {
+    int get(long head, long key) {
         return plays(layout, keysLines, 0, listLines(head, key, keysLines, 0), key);
     }
 
     /** Appends the key's line in each of a listener's filters to a list, and returns the list's new end. */
-    int listLines(long head, int key, long[] list, int end) {
+    int listLines(long head, long key, long[] list, int end) {
         int filters = filters(head);
         for (int filter = 0; filter != filters; filter++) {
-            list[end + filter] = line(head, filter, key);
+            list[end + filter] = line(head, filter, shorten(key));
         }
         return end + filters;
     }
 
     /** What {@link #get} answers, given the key's lines. */
-    static int plays(Layout layout, long[] list, int from, int to, int key) {
+    static int plays(Layout layout, long[] list, int from, int to, long fingerprint) {
+        int key = shorten(fingerprint);
         int count = 0;
         while (count < Math.min(MOST_PLAYS, layout.perKey()) && has(layout, list, from, to, bitChoices(key, count))) {
             count++;
@@ -101,9 +102,9 @@ final class PlayFilter {
     }
 
     /** Records a play, given the number that {@link #get} had answered. The head has the new cap state. */
-    void add(long head, int key, int playsBefore, int minute) {
+    void add(long head, long key, int playsBefore, int minute) {
         lines.pool.beforeWrite(head + COUNT, FILTERS - COUNT);
-        enter(head, key, playsBefore, minute);
+        enter(head, shorten(key), playsBefore, minute);
         int inNewest = Memory.getInt(head, IN_NEWEST) + 1;
         Memory.putInt(head, IN_NEWEST, inNewest);
         Memory.putInt(head, IN_ALL, Memory.getInt(head, IN_ALL) + 1);
@@ -122,6 +123,10 @@ final class PlayFilter {
             }
             Memory.putInt(describe(head, filter), 0, first);
         }
+    }
+
+    private static int shorten(long key) {
+        return (int) (key >>> Integer.SIZE);
     }
 
     private static boolean has(Layout layout, long[] list, int from, int to, long choices) {
@@ -203,21 +208,31 @@ final class PlayFilter {
     private void makeRoom(long head, int inNewest, int minute) {
         boolean first = filters(head) == 1;
         double bits = (double) lineCount(head, 0) * plannedBitsInLine();
-        if (inNewest * (first ? FIRST_LEFT_AT : LATER_LEFT_AT) < bits || filters(head) == MOST_FILTERS) {
+        int plays = expectsSurges() ? inNewest + PLAYS_BETWEEN_CHECKS : inNewest;
+        if (plays * (first ? FIRST_LEFT_AT : LATER_LEFT_AT) < bits || filters(head) == MOST_FILTERS) {
             return;
         }
         double expected = expectedPlays(head, minute);
-        if ((inNewest + expected) * (first ? FIRST_SIZE : LATER_SIZE) > bits * OVERFILL) {
+        if (expectsSurges() || (inNewest + expected) * (first ? FIRST_SIZE : LATER_SIZE) > bits * OVERFILL) {
             // Filters must grow even if the pace is always underrated, and faster as the record fills.
             double leastGrowth = filters(head) < MOST_FILTERS / 2 ? 0.25 : 1;
             double least = filters(head) == MOST_FILTERS - 1
                     ? layout.points()
                     : Math.min(affordablePlays(head), Memory.getInt(head, IN_ALL) * leastGrowth);
             lines.pool.beforeWrite(head, Head.RECORD_BYTES);
-            addFilter(head, Math.max(expected, least) * LATER_SIZE);
+            double planned = Math.max(expected, least);
+            addFilter(head, expectsSurges() ? (planned + 2 * PLAYS_BETWEEN_CHECKS) * LATER_LEFT_AT : planned * LATER_SIZE);
             Memory.putChar(head, BEGAN, minute);
             Memory.putInt(head, IN_NEWEST, 0);
         }
+    }
+
+    /**
+     * Under the second cap rule, a filter that seemed likely to last the day was filled past the point of leaving it. Its
+     * errors then met every play of a late surge.
+     */
+    private boolean expectsSurges() {
+        return !layout.older();
     }
 
     /** The plays still to come today, at the pace since the newest filter began. */

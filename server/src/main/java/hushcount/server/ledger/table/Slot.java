@@ -1,5 +1,6 @@
 package hushcount.server.ledger.table;
 
+import org.jspecify.annotations.Nullable;
 import static hushcount.server.ledger.table.EventLists.UNCOUNTED;
 import static hushcount.server.ledger.table.FingerprintTable.NOWHERE;
 
@@ -11,10 +12,12 @@ import java.util.List;
 /**
  * All that a table holds of the listeners in one range of hashes, in flat regions. A listener's first events are in a
  * list. When that is full the listener is unpacked for good: its ids go into one table for the whole slot, and its keys into
- * another or, if the layout is bounded, into a filter.
+ * another or, if the layout is bounded, into a filter. From that table ids may move on to an {@link IdArchive}.
  */
 final class Slot {
-    private static final long KEY_BITS = -1L << Integer.SIZE;
+    private static final int FEWEST_TO_ARCHIVE = 1 << 14;
+    /** An archive is written anew once it would grow by this share, so each id is written about nine times. */
+    static final double ARCHIVE_GROWTH = 0.125;
 
     final HashRange range;
     /** From 0 to 1. Slots grow alike, so this shifts their limits. Otherwise all would be rebuilt in the same second. */
@@ -26,21 +29,25 @@ final class Slot {
     final PlayFilter filter;
     EventLists lists;
 
+    @Nullable
+    IdArchive archive;
+
+    private final IdArchive.Home home;
     private final PagePool pool;
     private final Layout layout;
-    private final long salt;
     private int firstLiveMinute;
 
-    Slot(PagePool pool, Layout layout, long salt, HashRange range) {
-        this.pool = pool;
+    Slot(IdArchive.Home home, Layout layout, HashRange range) {
+        this.home = home;
+        this.pool = home.pool();
         this.layout = layout;
-        this.salt = salt;
+        long salt = home.salt();
         this.range = range;
         stagger = (Scramble.spread(range.last(), 0) >>> 1) / (double) Integer.MAX_VALUE;
         listeners = new Listeners(pool, layout.recordBytes(), salt, stagger);
-        lists = new EventLists(pool);
+        lists = new EventLists(pool, layout.shape());
         ids = new FingerprintTable(pool, -1, salt, stagger);
-        keys = new FingerprintTable(pool, KEY_BITS, salt, stagger);
+        keys = new FingerprintTable(pool, layout.shape().keyBits, salt, stagger);
         filter = new PlayFilter(pool, layout);
     }
 
@@ -52,6 +59,11 @@ final class Slot {
     /** What a dump holds, in its order. */
     List<Region> regions() {
         return List.of(listeners.records, lists.lines, ids.lines, keys.lines, filter.lines);
+    }
+
+    /** For a slot that is being loaded. The archive must then get that many ids of each listener. */
+    void beginArchive(int[] counts) {
+        archive = new IdArchive(home, counts);
     }
 
     void finishLoading() {
@@ -67,11 +79,17 @@ final class Slot {
                         + lists.lines.pages()
                         + ids.lines.pages()
                         + keys.lines.pages()
-                        + filter.lines.pages());
+                        + filter.lines.pages()
+                        + (archive == null ? 0 : archive.filter.pages()));
     }
 
-    static long keyWord(int key, int plays) {
-        return (long) key << Integer.SIZE | plays;
+    long archivedBytes() {
+        return archive == null ? 0 : archive.fileBytes();
+    }
+
+    /** The minute of an id in the archive, or -1. */
+    int archivedMinute(int listener, long id) {
+        return archive == null ? -1 : archive.find(listener, id);
     }
 
     /** Returns the listener's number, after entering it if need be. */
@@ -91,12 +109,12 @@ final class Slot {
 
     boolean hasId(int listener, long head, long id) {
         return Head.listed(head) == Head.UNPACKED
-                ? ids.find(listener, id) != NOWHERE
+                ? ids.find(listener, id) != NOWHERE || archivedMinute(listener, id) >= 0
                 : lists.search(head, id, 0, firstLiveMinute) < 0;
     }
 
     /** A filter holds only a key's first plays. The few keys with more are in the table too. */
-    private int plays(int listener, long head, int key) {
+    private int plays(int listener, long head, long key) {
         if (filter.lines.size() == 0) {
             return exactPlays(listener, key);
         }
@@ -109,7 +127,7 @@ final class Slot {
     }
 
     /** Adds an event that was not found. With {@link EventLists#UNCOUNTED} in its minute, it adds the id alone. */
-    void addUnpacked(int listener, long head, long id, int key, int playsBefore, int minute) {
+    void addUnpacked(int listener, long head, long id, long key, int playsBefore, int minute) {
         addId(listener, id, minute);
         if (minute < UNCOUNTED && goesInFilter(playsBefore)) {
             filter.add(head, key, Plays.count(playsBefore), minute);
@@ -118,8 +136,8 @@ final class Slot {
         }
     }
 
-    void setExactPlays(int listener, int key, int plays) {
-        long word = keyWord(key, Plays.count(plays));
+    void setExactPlays(int listener, long key, int plays) {
+        long word = layout.keyWord(key, Plays.count(plays));
         long entry = keys.find(listener, word);
         if (entry == NOWHERE) {
             keys.add(listener, word, Plays.latestMinute(plays));
@@ -128,13 +146,13 @@ final class Slot {
         }
     }
 
-    private int exactPlays(int listener, int key) {
-        return playsIn(keys.find(listener, keyWord(key, 0)));
+    private int exactPlays(int listener, long key) {
+        return playsIn(keys.find(listener, layout.keyWord(key, 0)));
     }
 
     /** What an entry of the keys' table says, or the lack of one. */
     static int playsIn(long entry) {
-        return entry == NOWHERE ? 0 : Plays.of((int) FingerprintTable.word(entry), FingerprintTable.minute(entry));
+        return entry == NOWHERE ? 0 : Plays.of((char) FingerprintTable.word(entry), FingerprintTable.minute(entry));
     }
 
     private void addId(int listener, long id, int minute) {
@@ -144,7 +162,7 @@ final class Slot {
     }
 
     void unpack(int listener, long head, int now) {
-        int[] playedKeys = new int[EventLists.MOST_EVENTS];
+        long[] playedKeys = new long[EventLists.MOST_EVENTS];
         int[] minutes = new int[EventLists.MOST_EVENTS];
         int[] played = {0};
         lists.forEach(head, (id, key, minute) -> {
@@ -161,7 +179,7 @@ final class Slot {
             filter.begin(head, played[0], first, now);
         }
         for (int play = 0; play < played[0]; play++) {
-            int key = playedKeys[play];
+            long key = playedKeys[play];
             int before = plays(listener, head, key);
             if (goesInFilter(before)) {
                 filter.restore(head, key, Plays.count(before), minutes[play]);
@@ -182,13 +200,33 @@ final class Slot {
         filter.lines.clear();
     }
 
+    /** Moves the table's ids to the disk if that is worth the work, and says whether it did. A failure changes nothing. */
+    boolean archiveIds() {
+        double due = (archive == null ? 0 : archive.file.size) * ARCHIVE_GROWTH * (0.75 + stagger / 2);
+        if (!layout.bounded() || layout.older() || ids.size() < Math.max(FEWEST_TO_ARCHIVE, due)) {
+            return false;
+        }
+        IdArchive merged = IdArchive.merge(home, archive, ids, listeners.size());
+        dropArchive();
+        archive = merged;
+        ids.clear();
+        return true;
+    }
+
+    void dropArchive() {
+        if (archive != null) {
+            archive.clear();
+            archive = null;
+        }
+    }
+
     /** Frees the memory of expired ids or unpacked lists if that is worth the work, and says whether it did. */
     boolean compact() {
         if (lists.deadBytes() < Math.max(PagePool.PAGE_BYTES, bytes() / 32)) {
             return ids.shrink() || keys.shrink();
         }
         EventLists old = lists;
-        lists = new EventLists(pool);
+        lists = new EventLists(pool, layout.shape());
         for (int listener = 0; listener < listeners.size(); listener++) {
             if (Head.listed(listeners.head(listener)) != Head.UNPACKED) {
                 lists.adopt(listeners.head(listener), old);
@@ -200,7 +238,7 @@ final class Slot {
 
     /** A new slot with copies of the listeners in one of so many equal parts of the range. */
     Slot copyOf(HashRange part, int parts) {
-        Slot copy = new Slot(pool, layout, salt, part);
+        Slot copy = new Slot(home, layout, part);
         copy.begin();
         copy.expireIdsBefore(firstLiveMinute);
         int[] numbers = new int[listeners.size()];
@@ -211,6 +249,12 @@ final class Slot {
         copy.listeners.reindex();
         copyEntries(ids, copy.ids, numbers, parts);
         copyEntries(keys, copy.keys, numbers, parts);
+        try {
+            copy.archive = archive == null ? null : archive.copy(home, numbers, copy.listeners.size());
+        } catch (RuntimeException e) {
+            copy.clear();
+            throw e;
+        }
         return copy;
     }
 
@@ -238,5 +282,6 @@ final class Slot {
     void clear() {
         listeners.clear();
         regions().forEach(Region::clear);
+        dropArchive();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.table;
 
+import java.nio.file.Path;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Slots implements AutoCloseable {
     final Layout layout;
     private final PagePool pool = new PagePool();
     final long salt;
+    private final IdArchive.Home home;
     private final int recordBytes;
     private final List<Slot> slots = new ArrayList<>();
     /** For each equal step of hashes from the first, the place of the slot in which it begins. */
@@ -43,7 +45,8 @@ final class Slots implements AutoCloseable {
     private boolean hasPlays = true;
 
     /** @param salt unknown to producers, so that they cannot crowd one line; the same for all who share dumps */
-    Slots(Layout layout, long salt) {
+    Slots(Layout layout, long salt, Path scratch) {
+        this.home = new IdArchive.Home(scratch, pool, salt);
         this.layout = layout;
         this.salt = salt;
         this.recordBytes = layout.recordBytes();
@@ -51,7 +54,7 @@ final class Slots implements AutoCloseable {
 
     /** Adds a slot, to be begun or loaded, whose range follows the last one's. */
     Slot append(HashRange range) {
-        slots.add(new Slot(pool, layout, salt, range));
+        slots.add(new Slot(home, layout, range));
         drawGuide();
         return last();
     }
@@ -102,9 +105,17 @@ final class Slots implements AutoCloseable {
         return pool.bytes();
     }
 
-    /** In a bounded table, ids of earlier minutes of the day no longer match. The minute never goes back. */
+    long archivedBytes() {
+        long bytes = 0;
+        for (Slot slot : byPlace) {
+            bytes += slot.archivedBytes();
+        }
+        return bytes;
+    }
+
+    /** If ids expire, those of earlier minutes of the day no longer match. The minute never goes back. */
     void expireIdsBefore(int minute) {
-        if (layout.bounded() && minute > firstLiveMinute) {
+        if (layout.bounded() && layout.older() && minute > firstLiveMinute) {
             firstLiveMinute = minute;
             slots.forEach(slot -> slot.expireIdsBefore(minute));
         }
@@ -128,11 +139,11 @@ final class Slots implements AutoCloseable {
             Slot slot = slots.get(place);
             boolean early = slots.size() < USUAL_SLOTS;
             double mostBytes = early ? MOST_BYTES_AT_FIRST : LEAST_BYTES_TO_HALVE * (1 + slot.stagger);
-            if (slot.bytes() > mostBytes && canHalve(slot)) {
+            if (slot.bytes() + slot.archivedBytes() > mostBytes && canHalve(slot)) {
                 cut(place, early && slots.size() > 1 ? 2 : 1);
                 return true;
             }
-            if (slot.compact()) {
+            if (slot.archiveIds() || slot.compact()) {
                 slot.lists.lines.listIn(chunks, place);
                 var _ = pool.shrink();
                 return true;
@@ -164,6 +175,7 @@ final class Slots implements AutoCloseable {
 
     @Override
     public void close() {
+        slots.forEach(Slot::dropArchive);
         pool.close();
     }
 
@@ -187,12 +199,16 @@ final class Slots implements AutoCloseable {
     }
 
     private void cut(int place, int halvings) {
-        Slot whole = slots.remove(place);
-        slots.addAll(
-                place,
-                parts(whole.range, halvings)
-                        .map(part -> whole.copyOf(part, 1 << halvings))
-                        .toList());
+        Slot whole = slots.get(place);
+        List<Slot> copies = new ArrayList<>();
+        try {
+            parts(whole.range, halvings).forEachOrdered(part -> copies.add(whole.copyOf(part, 1 << halvings)));
+        } catch (RuntimeException e) {
+            copies.forEach(Slot::clear);
+            throw e;
+        }
+        slots.remove(place);
+        slots.addAll(place, copies);
         whole.clear();
         drawGuide();
     }

@@ -3,7 +3,7 @@ package hushcount.server.ledger.table;
 import static hushcount.server.ledger.table.EventBlock.CAPACITY;
 import static hushcount.server.ledger.table.FingerprintTable.NOWHERE;
 
-/** Seeks the ids and keys of a block's unpacked listeners, in their slots' tables and in their filters. */
+/** Seeks the ids and keys of a block's unpacked listeners, in their slots' tables and archives, and in their filters. */
 final class UnpackedSearch {
     private final Slots table;
     private final Found found;
@@ -27,7 +27,7 @@ final class UnpackedSearch {
     }
 
     /** The listeners' heads must have been read. */
-    void search(long[] ids, int[] keys, int[] events, int count) {
+    void search(long[] ids, long[] keys, int[] events, int count) {
         if (table.layout.bounded() && table.hasPlays()) {
             prefetcher.fetch(filterLines, 0, locateFilters(keys, events, count));
             seekKeys(keys, muchPlayed, askFilters(keys, events, count));
@@ -35,9 +35,22 @@ final class UnpackedSearch {
             seekKeys(keys, events, count);
         }
         seekIds(ids, events, count);
+        if (table.layout.ids() && table.layout.bounded()) {
+            seekArchivedIds(ids, events, count);
+        }
     }
 
-    private int locateFilters(int[] keys, int[] events, int count) {
+    private void seekArchivedIds(long[] ids, int[] events, int count) {
+        for (int at = 0; at < count; at++) {
+            int event = events[at];
+            int minute = slot(event).archivedMinute(found.numbers[event], ids[event]);
+            if (minute >= 0) {
+                found.answers[event] = ~minute;
+            }
+        }
+    }
+
+    private int locateFilters(long[] keys, int[] events, int count) {
         int end = 0;
         for (int at = 0; at < count; at++) {
             int event = events[at];
@@ -48,7 +61,7 @@ final class UnpackedSearch {
     }
 
     /** Returns how many keys are much played. */
-    private int askFilters(int[] keys, int[] events, int count) {
+    private int askFilters(long[] keys, int[] events, int count) {
         int much = 0;
         for (int at = 0, start = 0; at < count; start = filterEnds[at++]) {
             int event = events[at];
@@ -60,15 +73,15 @@ final class UnpackedSearch {
         return much;
     }
 
-    private void seekKeys(int[] keys, int[] events, int count) {
+    private void seekKeys(long[] keys, int[] events, int count) {
         int size = 0;
         for (int at = 0; at < count; at++) {
-            size = locate(slot(events[at]).keys, events[at], Slot.keyWord(keys[events[at]], 0), size);
+            size = locate(slot(events[at]).keys, events[at], table.layout.keyWord(keys[events[at]], 0), size);
         }
         prefetcher.fetch(lines, 0, 2 * size);
         for (int at = 0; at < size; at++) {
             int event = sought[at];
-            long entry = find(slot(event).keys, at, Slot.keyWord(keys[event], 0));
+            long entry = find(slot(event).keys, at, table.layout.keyWord(keys[event], 0));
             found.answers[event] = Math.max(found.answers[event], Slot.playsIn(entry));
         }
     }

@@ -1,10 +1,14 @@
 package hushcount.server.ledger.state;
 
+import hushcount.server.store.HugePages;
+import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.RuleVersions;
+import java.util.Collections;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Repeats;
@@ -22,11 +26,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What bounded state promises: it only tightens caps, and by little; it keeps listeners apart; and it stays level. */
+/** What bounded state promises: it only tightens caps, and by little; it keeps listeners apart; and it stays small. */
 class LargeCapsTest {
     private static final int FIRST = Minutes.firstOf(DAY);
     private static final int MINUTES = 1440;
-    private static final Caps SQUARED = new Caps(6_000, 4, 0);
+
+    private RuleVersions versions = RuleVersions.NEWEST;
 
     /** @param repeats whether tracks follow Zipf's law, or never come again */
     private record Listening(int listeners, int each, int fromMinute, int minutes, boolean repeats) {
@@ -88,8 +93,10 @@ class LargeCapsTest {
     }
 
     /** Resends reach far back with new times, so they would meet expired ids that no other listener has overwritten. */
-    @Test
-    void aListenersVerdictsDoNotDependOnTheOthers() {
+    @ParameterizedTest(name = "cap rule {0}")
+    @ValueSource(ints = {2, 3})
+    void aListenersVerdictsDoNotDependOnTheOthers(int capRule) {
+        versions = new RuleVersions(capRule, 2);
         Caps caps = new Caps(2_500, 2, 0, Repeats.SPACED);
         Listening listening = new Listening(100, 3_000, 0, MINUTES, true);
         int user = 57;
@@ -116,27 +123,51 @@ class LargeCapsTest {
                 seen.add(lone.getLast());
             }
         }
-        assertThat(seen).contains(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.CAPPED_PER_KEY, Verdict.CAPPED_POINTS);
+        assertThat(seen).contains(Verdict.DUPLICATE, Verdict.CAPPED_PER_KEY, Verdict.CAPPED_POINTS);
+        assertThat(seen.contains(Verdict.COUNTED)).isEqualTo(capRule == 2);
     }
 
-    @ParameterizedTest(name = "after {0} other events")
-    @ValueSource(ints = {0, 500})
-    void aResendIsADuplicateUntilItIsLate(int others) {
+    @ParameterizedTest(name = "among {0} other events")
+    @ValueSource(ints = {0, 500, 100_000})
+    void aCountedIdIsADuplicateUntilItsDayIsForgotten(int others) {
         int noon = FIRST + 720;
-        long lastMillis = Minutes.startMillis(noon + 1) - 1;
-        List<Event> event = List.of(new Event(0, 1, lastMillis, "t"));
+        Caps caps = new Caps(200_000, 4, 0);
+        List<Event> event = List.of(new Event(0, 1, Minutes.startMillis(noon), "t"));
         try (Ledger ledger = empty()) {
-            judge(ledger, SQUARED, noon, new Listening(1, others, 720, 1, false).eventsIn(noon));
-            assertThat(judge(ledger, SQUARED, noon, event)).containsExactly(Verdict.COUNTED);
-            assertThat(judgeAt(ledger, SQUARED, lastMillis + 3_600_000, event)).containsExactly(Verdict.DUPLICATE);
-            assertThat(judgeAt(ledger, SQUARED, lastMillis + 3_600_001, event)).containsExactly(Verdict.LATE);
-            assertThat(judge(ledger, SQUARED, noon + 61, List.of(new Event(0, 1, lastMillis + 3_600_001, "t"))))
-                    .containsExactly(Verdict.COUNTED);
+            assertThat(judge(ledger, caps, noon, event)).containsExactly(Verdict.COUNTED);
+            judge(ledger, caps, noon, new Listening(1, others, 720, 1, false).eventsIn(noon));
+            assertThat(ledger.archivedBytes() > 0).isEqualTo(others > 500);
+            for (int minute : List.of(noon + 62, FIRST + MINUTES - 1, FIRST + MINUTES + 59)) {
+                Event retimed = new Event(0, 1, Minutes.startMillis(minute), "t");
+                assertThat(judge(ledger, caps, minute, List.of(event.getFirst(), retimed)))
+                        .containsOnly(Verdict.DUPLICATE);
+            }
+            assertThat(judge(ledger, caps, FIRST + MINUTES + 60, event)).containsExactly(Verdict.LATE);
+            assertThat(ledger.archivedBytes()).isZero();
         }
     }
 
     @Test
-    void memoryIsLevelThroughTheDayAndMidnight() {
+    void memoryAndDiskAreWhatIsPlannedForThem() {
+        int listeners = 1_000;
+        Caps caps = new Caps(2_600, 4, 0);
+        Listening listening = new Listening(listeners, 3_000, 0, MINUTES, true);
+        int counted = 0;
+        try (Ledger ledger = empty()) {
+            for (int minute = FIRST; minute < FIRST + MINUTES; minute++) {
+                counted += Collections.frequency(judge(ledger, caps, minute, listening.eventsIn(minute)), Verdict.COUNTED);
+            }
+            var day = Fixtures.rules(DAY, caps).calibration().parameters();
+            assertThat(ledger.listenerBytes())
+                    .isLessThan(listeners * ListenerBytes.atMost(day, counted / listeners) + HugePages.BYTES);
+            long planned = listeners * ListenerBytes.archived(day, counted / listeners + 1);
+            assertThat(ledger.archivedBytes()).isBetween(planned * 3 / 4, planned);
+        }
+    }
+
+    @Test
+    void underTheSecondCapRuleMemoryIsLevelThroughTheDayAndMidnight() {
+        versions = new RuleVersions(2, 2);
         int listeners = 1_000;
         Listening listening = new Listening(listeners, 3_000, 0, MINUTES + 120, true);
         long[] bytes = new long[MINUTES + 120];
@@ -153,71 +184,71 @@ class LargeCapsTest {
         assertThat(bytes[MINUTES + 5]).isLessThan(bytes[MINUTES - 1] * 3 / 4);
     }
 
-    @Test
-    @KnownBug(ids = "A7", shownBy = "a counted id later on its day")
-    void aCountedIdIsADuplicateAllDay() {
-        int noon = FIRST + 720;
-        Event event = new Event(0, 1, Minutes.startMillis(noon), "t");
-        Event retimed = new Event(0, 1, Minutes.startMillis(noon + 62), "t");
-        try (Ledger ledger = empty()) {
-            assertThat(judge(ledger, SQUARED, noon, List.of(event))).containsExactly(Verdict.COUNTED);
-            assertThat(judge(ledger, SQUARED, noon + 62, List.of(event, retimed)))
-                    .as("a counted id later on its day")
-                    .containsOnly(Verdict.DUPLICATE);
-        }
-    }
-
-    @Test
-    @KnownBug(ids = "A17", shownBy = "share of a late surge that fits and is capped")
-    void aSurgeInTheLastHourLosesAtMostOnePercent() {
-        Caps caps = new Caps(20_000, 1, 0);
-        Listening day = new Listening(8, 19_000, 0, MINUTES, false);
-        List<Event> events = IntStream.range(FIRST, FIRST + MINUTES)
-                .mapToObj(day::eventsIn)
-                .flatMap(List::stream)
-                .toList();
-        int quiet = 8 * 200;
+    /** The listeners play no key twice, and have points for every play. */
+    @ParameterizedTest(name = "{0}: {1} plays before minute {2}, and then up to {3}")
+    @CsvSource({
+        "SQUARED, 200,  1380, 19000, 0.01",
+        "SQUARED, 200,  600,  19000, 0.01",
+        "SQUARED, 200,  1438, 2000,  0.01",
+        "SQUARED, 2000, 1400, 19000, 0.01",
+        "SQUARED, 500,  1438, 90000, 0.01",
+        "SPACED,  200,  1380, 19000, 0.06",
+        "SPACED,  2000, 1400, 19000, 0.06",
+        "SPACED,  500,  1438, 90000, 0.06"
+    })
+    void aLateSurgeLosesNoMoreThanASteadyDay(Repeats rule, int quiet, int quietMinutes, int plays, double mostLost) {
+        int listeners = 8;
+        Caps caps = new Caps(plays, 1, 0, rule);
+        Listening day = new Listening(listeners, quiet, 0, quietMinutes, false);
         long capped = 0;
         try (Ledger ledger = empty()) {
-            for (int index = 0; index < events.size(); index += 8) {
-                int minute = FIRST + (index < quiet ? index * 1380 / quiet : 1439);
-                List<Event> now = events.subList(index, index + 8).stream()
-                        .map(event -> new Event(event.user(), event.id(), Minutes.startMillis(minute), event.track()))
-                        .toList();
-                capped += judge(ledger, caps, minute, now).stream()
-                        .filter(verdict -> verdict == Verdict.CAPPED_PER_KEY)
-                        .count();
+            for (int minute = FIRST; minute < FIRST + quietMinutes; minute++) {
+                capped += Collections.frequency(judge(ledger, caps, minute, day.eventsIn(minute)), Verdict.CAPPED_PER_KEY);
             }
+            int last = FIRST + MINUTES - 1;
+            List<Event> surge = IntStream.range(quiet * listeners, plays * listeners)
+                    .mapToObj(number -> new Event(number % listeners, number, Minutes.startMillis(last), "s" + number))
+                    .toList();
+            capped += Collections.frequency(judge(ledger, caps, last, surge), Verdict.CAPPED_PER_KEY);
         }
-        assertThat((double) capped / events.size())
-                .as("share of a late surge that fits and is capped")
-                .isLessThanOrEqualTo(0.01);
+        assertThat((double) capped / (plays * listeners)).isLessThanOrEqualTo(mostLost);
     }
 
-    @Test
-    @KnownBug(ids = "A17", shownBy = "first plays of two keys under exact caps")
-    void twoKeysWithTheSameFingerprintHaveACapEach() {
+    @ParameterizedTest(name = "cap rule {0}, with {1} events before and {2} between")
+    @CsvSource({"3,0,0,COUNTED", "3,20,20,COUNTED", "3,0,200,COUNTED", "3,200,0,COUNTED", "2,0,0,CAPPED_PER_KEY", "2,0,200,CAPPED_PER_KEY"})
+    void twoKeysWhoseFingerprintsShare32BitsHaveACapEach(int capRule, int before, int between, Verdict expected) {
+        versions = new RuleVersions(capRule, 2);
+        Caps caps = new Caps(500, 1, 0);
+        List<Event> others = new Listening(1, before + between, 0, 1, false).eventsIn(FIRST);
         // Found by search, for this listener and the fixtures' secret.
         Event earlier = new Event(0, 1, Minutes.startMillis(FIRST), "t32476");
         Event event = new Event(0, 2, Minutes.startMillis(FIRST), "t62660");
         try (Ledger ledger = empty()) {
-            assertThat(judge(ledger, new Caps(100, 1, 0), FIRST, List.of(earlier, event)))
-                    .as("first plays of two keys under exact caps")
-                    .containsOnly(Verdict.COUNTED);
+            judge(ledger, caps, FIRST, others.subList(0, before));
+            assertThat(judge(ledger, caps, FIRST, List.of(earlier))).containsExactly(Verdict.COUNTED);
+            judge(ledger, caps, FIRST, others.subList(before, others.size()));
+            assertThat(judge(ledger, caps, FIRST, List.of(event))).containsExactly(expected);
+            assertThat(judge(ledger, caps, FIRST, List.of(new Event(0, 3, event.timeMillis(), event.track()))))
+                    .containsExactly(Verdict.CAPPED_PER_KEY);
         }
+    }
+
+    private DayRules rules(int day, Caps caps) {
+        DayRules usual = Fixtures.rules(day, caps);
+        return new DayRules(day, Calibration.of(usual.calibration().parameters(), versions), usual.latenessMillis(), usual.earlinessMillis());
     }
 
     private static Ledger empty() {
         return Fixtures.emptyLedger(Fixtures.origin(FIRST, 0));
     }
 
-    private static List<Verdict> judge(Ledger ledger, Caps caps, int minute, List<Event> events) {
+    private List<Verdict> judge(Ledger ledger, Caps caps, int minute, List<Event> events) {
         return judgeAt(ledger, caps, Minutes.startMillis(minute), events);
     }
 
-    private static List<Verdict> judgeAt(Ledger ledger, Caps caps, long millis, List<Event> events) {
+    private List<Verdict> judgeAt(Ledger ledger, Caps caps, long millis, List<Event> events) {
         int day = Minutes.day(Minutes.of(millis));
-        List<DayRules> news = ledger.standing().rulesOf(day).isEmpty() ? List.of(Fixtures.rules(day, caps)) : List.of();
+        List<DayRules> news = ledger.standing().rulesOf(day).isEmpty() ? List.of(rules(day, caps)) : List.of();
         List<Verdict> all = new ArrayList<>();
         for (int from = 0; from == 0 || from < events.size(); from += 10_000) {
             List<Event> some = events.subList(from, Math.min(events.size(), from + 10_000));

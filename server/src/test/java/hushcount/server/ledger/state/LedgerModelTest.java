@@ -48,15 +48,16 @@ class LedgerModelTest {
                     Parameters.DEFAULT
                             .withCaps(new Caps(2_000, 2, 150, Repeats.SPACED))
                             .withVersions(RuleVersions.FIRST),
-                    // Ids expire. What a filter overstates cannot show under caps this loose, and tallies would show
-                    // it.
+                    // What a filter overstates cannot show under caps this loose, and tallies would show it.
+                    Parameters.of(2, 1e-9, Lookups.ANY, new Caps(Caps.MAX_POINTS, 1_000, 300), FIELDS, List.of()),
+                    // Ids expire.
                     Parameters.of(
                             2,
                             1e-9,
                             Lookups.ANY,
                             new Caps(Caps.MAX_POINTS, 1_000, 300),
                             FIELDS,
-                            List.of(new KeySpec(List.of("track"), 0.3))),
+                            List.of(new KeySpec(List.of("track"), 0.3))).withVersions(new RuleVersions(2, 2)),
                     Parameters.of(
                                     2,
                                     1e-9,
@@ -265,7 +266,7 @@ class LedgerModelTest {
     }
 
     private static Ledger restore(List<byte[]> pieces) {
-        Ledger ledger = Ledger.restore(GENESIS, pieces.getFirst());
+        Ledger ledger = Ledger.restore(GENESIS, Fixtures.SCRATCH, pieces.getFirst());
         pieces.stream().skip(1).forEach(ledger::load);
         return ledger;
     }

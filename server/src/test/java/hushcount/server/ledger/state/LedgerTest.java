@@ -1,12 +1,14 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.RuleVersions;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static hushcount.server.ledger.Fixtures.batch;
 import static hushcount.server.ledger.Fixtures.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -81,10 +83,10 @@ class LedgerTest {
         assertThat(judge(MIDNIGHT, event)).containsExactly(Verdict.LATE);
     }
 
-    @ParameterizedTest(name = "after a day of {0} points")
-    @CsvSource({"10,COUNTED,DUPLICATE", "2000,LATE,LATE"})
-    void aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(int points, Verdict ofNew, Verdict ofResent) {
-        raiseLatenessAfterADayOf(points);
+    @ParameterizedTest(name = "after a day of {0} points under cap rule {1}")
+    @CsvSource({"10,2,COUNTED,DUPLICATE", "10,3,COUNTED,DUPLICATE", "2000,3,COUNTED,DUPLICATE", "2000,2,LATE,LATE"})
+    void aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(int points, int capRule, Verdict ofNew, Verdict ofResent) {
+        raiseLatenessAfterADayOf(points, capRule);
         Event counted = new Event(1, 1, T0, "a");
         Event delayed = new Event(1, 2, T0, "b");
         assertThat(judge(T0, counted)).containsExactly(Verdict.COUNTED);
@@ -94,26 +96,17 @@ class LedgerTest {
         assertThat(judge(T0 + 24 * HOUR + 1, new Event(1, 3, T0, "c"))).containsExactly(Verdict.LATE);
     }
 
-    @Test
-    @KnownBug(ids = "A8", shownBy = "an event of 13 hours under a lateness of 24")
-    void aRaisedLatenessHoldsFromMidnightAfterLargeCapsToo() {
-        raiseLatenessAfterADayOf(2000);
-        judge(MIDNIGHT - 1);
-        assertThat(judge(MIDNIGHT + HOUR, new Event(1, 1, T0, "a")))
-                .as("an event of 13 hours under a lateness of 24")
-                .containsExactly(Verdict.COUNTED);
-    }
-
-    private void raiseLatenessAfterADayOf(int points) {
-        List<Day> days = List.of(planned(DAY, points, 1), planned(DAY + 1, points, 24));
+    private void raiseLatenessAfterADayOf(int points, int capRule) {
+        List<Day> days = List.of(planned(DAY, points, capRule, 1), planned(DAY + 1, points, 3, 24));
         Schedule schedule = new Schedule(1, NOON, 0, days);
         ledger.apply(
                 new Entry(days.stream().map(day -> DayRules.of(day, schedule)).toList(), T0, 0, List.of()));
     }
 
-    private static Day planned(int day, int points, int latenessHours) {
+    private static Day planned(int day, int points, int capRule, int latenessHours) {
+        Parameters parameters = rules(day, new Caps(points, 3, 0)).calibration().parameters();
         DayPlan plan =
-                new DayPlan(day, rules(day, new Caps(points, 3, 0)).calibration(), new DaySecret("0".repeat(64)));
+                new DayPlan(day, Calibration.of(parameters, new RuleVersions(capRule, 2)), new DaySecret("0".repeat(64)));
         return new Day(plan, Duration.ofHours(latenessHours), Duration.ZERO, false, null);
     }
 

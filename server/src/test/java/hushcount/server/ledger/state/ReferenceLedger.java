@@ -53,7 +53,7 @@ final class ReferenceLedger {
 
     private boolean isForgotten(int minute) {
         int day = Minutes.day(minute);
-        boolean expires = rules.get(day).calibration().parameters().hasLargeCaps(0);
+        boolean expires = !rules.get(day).calibration().parameters().keepsIdsAllDay();
         return Minutes.startMillis((expires ? minute : Minutes.lastOf(day)) + 1) <= horizon;
     }
 

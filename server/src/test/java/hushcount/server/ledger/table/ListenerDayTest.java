@@ -1,5 +1,6 @@
 package hushcount.server.ledger.table;
 
+import hushcount.server.ledger.Fixtures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -39,11 +40,12 @@ class ListenerDayTest {
     private Parameters parameters = LARGE.withVersions(RuleVersions.FIRST);
     private Admission admission = new Admission(Calibration.of(parameters));
 
-    /** The original is cut into slots, expires ids and unpacks listeners while it is dumped; the copy does so later. */
-    @ParameterizedTest(name = "bounded: {0}")
-    @ValueSource(booleans = {false, true})
-    void aDumpHoldsTheMomentOfItsStartWhileCountingGoesOn(boolean bounded) {
-        use(bounded ? LARGE : parameters);
+    /** The original is cut into slots, expires or archives ids and unpacks listeners while it is dumped; the copy does so later. */
+    @ParameterizedTest(name = "cap rule {0}")
+    @ValueSource(ints = {1, 2, 3})
+    void aDumpHoldsTheMomentOfItsStartWhileCountingGoesOn(int capRule) {
+        use(LARGE.withVersions(new RuleVersions(capRule, 1)));
+        boolean idsExpire = capRule == 2;
         int before = 200_000;
         int after = before;
         try (ListenerDay day = empty();
@@ -57,22 +59,24 @@ class ListenerDayTest {
                     more = step(dump, restored);
                 }
             }
+            assertThat(restored.archivedBytes() > 0).isEqualTo(capRule == 3);
             assertThat(after).isGreaterThan(before + 60_000);
             restored.expireIdsBefore(firstLiveMinute(before - 1));
             assertSame(restored, undisturbed, after);
-            assertMinutes(restored, before, bounded, _ -> true);
+            assertMinutes(restored, before, idsExpire, _ -> true);
 
             play(restored, before, after);
             assertSame(restored, day, after);
-            assertMinutes(restored, after, bounded, _ -> true);
-            assertThat(minuteOf(day, 0) < 0).isEqualTo(bounded);
+            assertMinutes(restored, after, idsExpire, _ -> true);
+            assertThat(minuteOf(day, 0) < 0).isEqualTo(idsExpire);
         }
     }
 
-    @ParameterizedTest(name = "bounded: {0}")
-    @ValueSource(booleans = {false, true})
-    void aSplitHandsOverTheUpperListenersAndFreesTheirMemory(boolean bounded) {
-        use(bounded ? LARGE : parameters);
+    @ParameterizedTest(name = "cap rule {0}")
+    @ValueSource(ints = {1, 2, 3})
+    void aSplitHandsOverTheUpperListenersAndFreesTheirMemory(int capRule) {
+        use(LARGE.withVersions(new RuleVersions(capRule, 1)));
+        boolean idsExpire = capRule == 2;
         int events = 300_000;
         try (ListenerDay whole = empty();
                 ListenerDay parent = empty();
@@ -86,9 +90,10 @@ class ListenerDayTest {
             child.expireIdsBefore(firstLiveMinute(events - 1));
             while (parent.tidy()) {}
 
+            assertThat(child.archivedBytes() > 0).isEqualTo(capRule == 3);
             assertThat(parent.bytes()).isLessThan(whole.bytes() * 3 / 4);
-            assertMinutes(child, events, bounded, event -> UPPER.contains(load(event).hashes[0]));
-            assertMinutes(parent, events, bounded, event -> !UPPER.contains(load(event).hashes[0]));
+            assertMinutes(child, events, idsExpire, event -> UPPER.contains(load(event).hashes[0]));
+            assertMinutes(parent, events, idsExpire, event -> !UPPER.contains(load(event).hashes[0]));
             for (int event = 0; event < events; event += 7) {
                 ListenerDay half = UPPER.contains(load(event).hashes[0]) ? child : parent;
                 assertThat(answers(half, event)).isEqualTo(answers(whole, event));
@@ -161,13 +166,13 @@ class ListenerDayTest {
     }
 
     private ListenerDay empty() {
-        return ListenerDay.empty(1, parameters, HashRange.ALL);
+        return ListenerDay.empty(1, Fixtures.SCRATCH, parameters, HashRange.ALL);
     }
 
     private static ListenerDay sameLayoutAs(ListenerDay day) {
         ByteWriter layout = new ByteWriter();
         day.writeLayout(layout);
-        return ListenerDay.readLayout(1, new ByteReader(layout.toByteArray()));
+        return ListenerDay.readLayout(1, Fixtures.SCRATCH, new ByteReader(layout.toByteArray()));
     }
 
     private static boolean step(Dump dump, ListenerDay into) {
