@@ -114,7 +114,7 @@ final class Splits implements AutoCloseable {
         return clock.agreedMillis(copy.shard.placement().members()).orElse(0) % Minutes.MILLIS;
     }
 
-    /** A replay splits again, although the child runs already or has moved on. And an abandoned day's never starts. */
+    /** A replay splits again, although the child runs already or has moved on. An abandoned day's never starts, and one that only stores never loads. */
     private void dropUnwantedStates() {
         for (int child : firstStates.keySet()) {
             Copy copy = copies.get(child);
@@ -129,7 +129,7 @@ final class Splits implements AutoCloseable {
         return view == null
                 || view.topology().ledgers().stream()
                         .filter(shard -> shard.id() == child || shard.splitChild() == child)
-                        .anyMatch(shard -> shard.placement().heldBy(self));
+                        .anyMatch(shard -> shard.placement().heldBy(self) && !shard.isOnlyStoredBy(self));
     }
 
     private void dropFirstState(int child) {

@@ -43,6 +43,19 @@ class SplitsTest {
         }
     }
 
+    @Test
+    void aChildThatOnlyStoresHereGivesBackItsListeners() throws Exception {
+        try (var views = new BareLedgers(root, List.of());
+                var splits = new Splits(Environment.SYSTEM, "n1", Map.of(), views, _ -> OptionalLong.of(T0))) {
+            views.place(new LedgerShard(2, HashRange.ALL, Placement.on(List.of("n1", "n2", "n3")), 1, 0, null, "n1"));
+            Ledger unneeded = withOneListener();
+            splits.keepFirstState(2, unneeded);
+
+            BareLedgers.until(() -> unneeded.listenerBytes() == 0);
+            assertThat(splits.claimFirstState(2)).isEmpty();
+        }
+    }
+
     private static Ledger withOneListener() {
         Ledger ledger = Fixtures.emptyLedger(Fixtures.origin(NOON, 0));
         ledger.apply(new Entry(
