@@ -1,6 +1,5 @@
 package hushcount.bench;
 
-import java.nio.file.Path;
 import hushcount.formats.Minutes;
 import hushcount.generator.Event;
 import hushcount.generator.Model;
@@ -23,6 +22,7 @@ import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

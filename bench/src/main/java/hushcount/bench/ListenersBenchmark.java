@@ -57,7 +57,8 @@ final class ListenersBenchmark implements Runnable {
     private record Traffic(int listeners, List<long[]> byMinute) {}
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Outcome(long events, long counted, long nanos, long slowestNanos, long[] bytesByMinute, long mostArchivedBytes) {}
+    private record Outcome(
+            long events, long counted, long nanos, long slowestNanos, long[] bytesByMinute, long mostArchivedBytes) {}
 
     @Option(names = "--events", description = "Events in the day of each kind of listener, roughly.")
     private int events = 40_000_000;
@@ -152,7 +153,8 @@ final class ListenersBenchmark implements Runnable {
         long nanos = 0;
         long slowest = 0;
         long archived = 0;
-        try (Ledger ledger = Ledger.empty(genesis, LedgerBenchmark.SCRATCH, new Origin(Minutes.firstOf(DAY), 0, List.of(shard)), shard)) {
+        try (Ledger ledger = Ledger.empty(
+                genesis, LedgerBenchmark.SCRATCH, new Origin(Minutes.firstOf(DAY), 0, List.of(shard)), shard)) {
             ledger.apply(new Entry(rules, 0, 0, List.of()));
             for (int minute = 0; minute < bytes.length; minute++) {
                 long time = Minutes.startMillis(Minutes.firstOf(DAY) + minute);

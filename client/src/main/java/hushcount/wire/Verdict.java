@@ -11,8 +11,11 @@ public enum Verdict {
     /** This user's event id was counted before. */
     DUPLICATE(2, "duplicate", null),
     /** This send did not count. Nor did an earlier one, unless the ids of the event's day have been erased. */
-    LATE(3, "late", "time is further behind the cluster's clock than time.lateness allows; if the end of its day is too,"
- + " an earlier send may have counted"),
+    LATE(
+            3,
+            "late",
+            "time is further behind the cluster's clock than time.lateness allows; if the end of its day is too,"
+                    + " an earlier send may have counted"),
     EARLY(4, "early", "time is further ahead of the cluster's clock than time.earliness allows"),
     CAPPED_POINTS(5, "capped", "the user has too few of the day's points left (caps.points)"),
     CAPPED_PER_KEY(6, "capped", "the user has reached the day's limit for this key (caps.per_key)"),

@@ -59,7 +59,8 @@ final class Pipeline implements AutoCloseable {
     private final List<KnownKey> knownKeys;
     private final SplittableRandom secrets;
     private final DayRules rules;
-    private Ledger ledger = Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst());
+    private Ledger ledger =
+            Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst());
     private DayLog log = new DayLog(file);
     private Plan plan;
     private DayTally counter;
@@ -156,7 +157,8 @@ final class Pipeline implements AutoCloseable {
         List<String> fields = calibration.parameters().fields();
         EventBatch.Writer event = new EventBatch.Writer(fields).add(0, -1, 0, millis(0));
         fields.forEach(event::value);
-        try (Ledger other = Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst())) {
+        try (Ledger other =
+                Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst())) {
             other.apply(new Entry(List.of(rules), millis(0), 0, List.of(event.finish())));
             try (Image image = other.image()) {
                 Objects.requireNonNull(image.next());

@@ -53,7 +53,7 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
 
         long days = settings.retentionDays() == 0 ? DAYS_IF_ALL_ARE_KEPT : settings.retentionDays();
         double diskPerCopy = (state.memoryBytes() + state.archivedBytes()) * DISK_PER_LISTENER_BYTE
- + state.archivedBytes()
+                + state.archivedBytes()
                 + counted * DISK_PER_COUNTED_EVENT
                 + keys * DISK_PER_KEY_AND_DAY * (days + 1);
         return new Cost(

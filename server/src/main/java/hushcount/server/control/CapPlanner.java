@@ -102,8 +102,7 @@ final class CapPlanner {
                 LedgerShard.DECIDING_COPIES,
                 state.topology().ledgers().getFirst().placement().target().size());
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies,
-                ListenerBytes::atMost);
+                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies, ListenerBytes::atMost);
     }
 
     private static Caps capsOf(Day day) {

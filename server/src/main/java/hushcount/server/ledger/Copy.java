@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.wire.Stamp;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -22,6 +21,7 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.View;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.util.List;

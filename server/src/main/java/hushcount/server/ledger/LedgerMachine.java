@@ -1,8 +1,5 @@
 package hushcount.server.ledger;
 
-import java.nio.ByteBuffer;
-import hushcount.server.store.FileFormat;
-import hushcount.server.store.AtomicFile;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Entry;
@@ -12,10 +9,13 @@ import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -214,7 +214,10 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             return () -> {
                 write(image, snapshot);
                 if (archived > 0) {
-                    AtomicFile.write(snapshot.resolve(ARCHIVED_FILE), ARCHIVED_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(archived).array());
+                    AtomicFile.write(
+                            snapshot.resolve(ARCHIVED_FILE),
+                            ARCHIVED_FORMAT,
+                            ByteBuffer.allocate(Long.BYTES).putLong(archived).array());
                 }
                 // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
                 for (Path file : inherited) {
@@ -282,7 +285,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private static long archivedBytesBeside(Path image) throws IOException {
         Path file = image.resolveSibling(ARCHIVED_FILE);
-        return Files.exists(file) ? ByteBuffer.wrap(AtomicFile.read(file, ARCHIVED_FORMAT)).getLong() : 0;
+        return Files.exists(file)
+                ? ByteBuffer.wrap(AtomicFile.read(file, ARCHIVED_FORMAT)).getLong()
+                : 0;
     }
 
     @Override

@@ -219,7 +219,9 @@ public final class LedgerService implements AutoCloseable {
     private void measure() {
         capacity.measure(
                 copyBytes(),
-                copies.values().stream().mapToLong(copy -> copy.machine.imageBytes()).summaryStatistics(),
+                copies.values().stream()
+                        .mapToLong(copy -> copy.machine.imageBytes())
+                        .summaryStatistics(),
                 copies.values().stream()
                         .filter(copy -> !copy.machine.storesOnly())
                         .mapToLong(copy -> copy.replica.unappliedBytes())

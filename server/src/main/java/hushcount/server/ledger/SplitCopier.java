@@ -35,7 +35,12 @@ final class SplitCopier {
     private @Nullable Seed leaving;
     private boolean seedFailed;
 
-    SplitCopier(Genesis genesis, Path scratch, Path seedDirectory, LedgerMachine.Surroundings surroundings, long mostHeapBytes) {
+    SplitCopier(
+            Genesis genesis,
+            Path scratch,
+            Path seedDirectory,
+            LedgerMachine.Surroundings surroundings,
+            long mostHeapBytes) {
         this.genesis = genesis;
         this.scratch = scratch;
         this.seedDirectory = seedDirectory;

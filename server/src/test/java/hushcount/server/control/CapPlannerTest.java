@@ -153,10 +153,7 @@ class CapPlannerTest {
         Parameters day = answeredWith(listeners);
 
         // Each of the three nodes decides for two thirds of the listeners.
-        assertThat(listeners
-                        * 2
-                        / 3
-                        * ListenerBytes.atMost(day, day.caps().points()))
+        assertThat(listeners * 2 / 3 * ListenerBytes.atMost(day, day.caps().points()))
                 .isBetween(PaperCluster.MEMORY_BYTES * 3 / 16, PaperCluster.MEMORY_BYTES * 3 / 10);
     }
 }

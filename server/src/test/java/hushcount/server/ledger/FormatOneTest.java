@@ -31,8 +31,8 @@ class FormatOneTest {
     void anOpenDaysLogLeadsToTheSameVerdictsAndDigests(String name, boolean storedAgain) throws IOException {
         Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
         try (FileSystem zip = FileSystems.newFileSystem(STORED);
-                Ledger ledger =
-                        LedgerFile.read(Fixtures.GENESIS, work, storedAgain ? store(zip.getPath(name)) : zip.getPath(name))) {
+                Ledger ledger = LedgerFile.read(
+                        Fixtures.GENESIS, work, storedAgain ? store(zip.getPath(name)) : zip.getPath(name))) {
             for (var log = new ByteReader(Files.readAllBytes(zip.getPath(name + ".log"))); log.hasRemaining(); ) {
                 Ledger.Effects effects = ledger.apply(Entry.decode(log.readBytes()));
                 try (var _ = effects.split()) {

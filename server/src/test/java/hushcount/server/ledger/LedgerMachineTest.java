@@ -130,7 +130,9 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
         try (var parent = machine(1);
                 var child = machine(2)) {
             parent.reset();
-            parent.apply(0, new Entry(List.of(Fixtures.rules(RULES.day(), new Caps(50_000, 9, 0))), T0, 0, List.of()).encode());
+            parent.apply(
+                    0,
+                    new Entry(List.of(Fixtures.rules(RULES.day(), new Caps(50_000, 9, 0))), T0, 0, List.of()).encode());
             assertThat(countIn(parent, events, Verdict.COUNTED)).isEqualTo(events.size());
             long memory = parent.listenerBytes();
             parent.snapshot(snapshot).write();
@@ -144,8 +146,11 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             split(parent);
             claimFirstState(2).orElseThrow().close();
             child.restore(root.resolve("seed"));
-            int upper = (int) events.stream().filter(event -> isUpper(event.user())).count();
-            assertThat(countIn(child, events, Verdict.DUPLICATE)).isEqualTo(upper).isPositive();
+            int upper =
+                    (int) events.stream().filter(event -> isUpper(event.user())).count();
+            assertThat(countIn(child, events, Verdict.DUPLICATE))
+                    .isEqualTo(upper)
+                    .isPositive();
             assertThat(countIn(parent, events, Verdict.DUPLICATE)).isEqualTo(events.size() - upper);
         }
     }
@@ -153,7 +158,8 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static int countIn(LedgerMachine machine, List<Event> events, Verdict verdict) throws IOException {
         int count = 0;
         for (int from = 0; from < events.size(); from += 10_000) {
-            count += judge(machine, events.subList(from, from + 10_000).stream()).count(verdict);
+            count +=
+                    judge(machine, events.subList(from, from + 10_000).stream()).count(verdict);
         }
         return count;
     }

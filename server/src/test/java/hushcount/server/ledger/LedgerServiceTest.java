@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.state.Fence;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -13,6 +12,7 @@ import hushcount.privacy.Caps;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.state.Fence;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;

@@ -1,12 +1,12 @@
 package hushcount.server.ledger.state;
 
-import java.nio.file.Path;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.ledger.table.ListenerDay;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,8 @@
 package hushcount.server.ledger.state;
 
-import hushcount.privacy.RuleVersions;
-import java.nio.file.Path;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.FormatOne;
 import hushcount.server.shuffle.outbox.Chunk;
@@ -14,6 +13,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdicts;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

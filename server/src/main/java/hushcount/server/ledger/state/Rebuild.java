@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
-import java.nio.file.Path;
 import hushcount.server.identity.Genesis;
+import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,9 @@ public final class Rebuild implements AutoCloseable {
 
     public void add(byte[] record) {
         if (ledger == null) {
-            ledger = formatOne ? Ledger.restoreFormatOne(genesis, scratch, record) : Ledger.restore(genesis, scratch, record);
+            ledger = formatOne
+                    ? Ledger.restoreFormatOne(genesis, scratch, record)
+                    : Ledger.restore(genesis, scratch, record);
         } else if (record.length == 0) {
             part = part == Part.IMAGE ? Part.ENTRIES : Part.HANDOVER;
         } else {

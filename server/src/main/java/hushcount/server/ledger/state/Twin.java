@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
-import java.nio.file.Path;
 import hushcount.server.identity.Genesis;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

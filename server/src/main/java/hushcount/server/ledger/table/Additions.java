@@ -127,7 +127,8 @@ final class Additions {
             Head.setCapState(found.heads[event], found.capStates[event]);
             Head.setListed(found.heads[event], listed + 1);
             int uncounted = ifUncounted(minute);
-            EventLists.put(shape, found.pieces[event], listed, block.ids[event] ^ uncounted, keys[event] & ~uncounted, minute);
+            EventLists.put(
+                    shape, found.pieces[event], listed, block.ids[event] ^ uncounted, keys[event] & ~uncounted, minute);
             filled[full] = event;
             full += Bits.ifZero(EventLists.MOST_EVENTS - 1 - listed);
         }

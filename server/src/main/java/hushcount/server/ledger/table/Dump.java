@@ -1,18 +1,18 @@
 package hushcount.server.ledger.table;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import hushcount.wire.LittleEndian;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies out some slots as they were at one moment, page after page, while counting goes on. Until a page's turn comes,
@@ -163,7 +163,10 @@ public final class Dump implements AutoCloseable {
             switch (kind) {
                 case BEGIN -> slots.append(new HashRange(piece.readLong(), piece.readLong()));
                 case ARCHIVE ->
-                    slots.last().beginArchive(IntStream.generate(piece::readVarint).limit(piece.readCount()).toArray());
+                    slots.last()
+                            .beginArchive(IntStream.generate(piece::readVarint)
+                                    .limit(piece.readCount())
+                                    .toArray());
                 case IDS -> {
                     IdArchive archive = Objects.requireNonNull(slots.last().archive);
                     for (int left = piece.readCount(); left > 0; left--) {

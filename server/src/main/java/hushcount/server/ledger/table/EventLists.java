@@ -117,14 +117,24 @@ final class EventLists {
     }
 
     /** Adds a piece's matches to what the other pieces have answered, in the form of {@link Found#answers}. */
-    static int check(ListShape shape, long piece, int end, long matches, long id, long key, int firstLiveMinute, int answerSoFar) {
+    static int check(
+            ListShape shape,
+            long piece,
+            int end,
+            long matches,
+            long id,
+            long key,
+            int firstLiveMinute,
+            int answerSoFar) {
         int answer = answerSoFar;
         for (long left = matches; left != 0 && answer >= 0; left &= left - 1) {
             int event = shape.startOfPiece(end) + placeOf(left);
             if (event < end) {
                 int minute = minute(shape, piece, event);
                 if ((Long.numberOfTrailingZeros(left) & Character.SIZE) != 0) {
-                    answer = minute < UNCOUNTED && key(shape, piece, event) == (key & shape.keyBits) ? Plays.after(answer, minute) : answer;
+                    answer = minute < UNCOUNTED && key(shape, piece, event) == (key & shape.keyBits)
+                            ? Plays.after(answer, minute)
+                            : answer;
                 } else if (id(shape, piece, event) == id && (minute & ~UNCOUNTED) >= firstLiveMinute) {
                     answer = ~(minute & ~UNCOUNTED);
                 }
@@ -171,7 +181,13 @@ final class EventLists {
     /** What {@link Additions} do for one event. */
     void append(long head, long id, long key, int minute) {
         int listed = Head.listed(head);
-        put(shape, shape.chunksNeeded(listed) > 0 ? grow(head) : before(firstPiece(head), head), listed, id, key, minute);
+        put(
+                shape,
+                shape.chunksNeeded(listed) > 0 ? grow(head) : before(firstPiece(head), head),
+                listed,
+                id,
+                key,
+                minute);
         Head.setListed(head, listed + 1);
     }
 
@@ -248,7 +264,9 @@ final class EventLists {
     }
 
     private int linesOfList(int listed) {
-        return listed <= shape.inRecord ? 0 : 1 + CHUNK_LINES * Math.ceilDiv(listed - shape.beforeLongChunks, shape.inLongChunk);
+        return listed <= shape.inRecord
+                ? 0
+                : 1 + CHUNK_LINES * Math.ceilDiv(listed - shape.beforeLongChunks, shape.inLongChunk);
     }
 
     private static void setLink(long piece, int link) {
@@ -264,7 +282,8 @@ final class EventLists {
     }
 
     private static long id(ListShape shape, long piece, int event) {
-        return (Memory.getLong(shape.rest(piece, event), 0) & ~MARK_MASK) | Memory.getChar(piece, shape.marksOffset(event));
+        return (Memory.getLong(shape.rest(piece, event), 0) & ~MARK_MASK)
+                | Memory.getChar(piece, shape.marksOffset(event));
     }
 
     private static long key(ListShape shape, long piece, int event) {

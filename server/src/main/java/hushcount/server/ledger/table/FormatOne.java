@@ -120,7 +120,10 @@ public final class FormatOne {
     private void setKeyState(int table, long hash, int tag, int key, int state) {
         if (table < day.tables.size()) {
             turnTo(table, hash, tag);
-            slot.setExactPlays(listener, (long) key << Integer.SIZE, day.tables.get(table).layout.spaced() ? state : Plays.of(state, 0));
+            slot.setExactPlays(
+                    listener,
+                    (long) key << Integer.SIZE,
+                    day.tables.get(table).layout.spaced() ? state : Plays.of(state, 0));
         }
     }
 

@@ -50,13 +50,16 @@ record Layout(boolean ids, boolean bounded, boolean older, boolean spaced, int p
     }
 
     void writeTo(ByteWriter out) {
-        out.writeBoolean(ids).writeByte((bounded ? BOUNDED : 0) | (older ? 0 : NEWER)).writeBoolean(spaced);
+        out.writeBoolean(ids)
+                .writeByte((bounded ? BOUNDED : 0) | (older ? 0 : NEWER))
+                .writeBoolean(spaced);
         out.writeVarint(points).writeVarint(perKey);
     }
 
     static Layout readFrom(ByteReader in) {
         boolean ids = in.readBoolean();
         int kind = in.readByte();
-        return new Layout(ids, (kind & BOUNDED) != 0, (kind & NEWER) == 0, in.readBoolean(), in.readVarint(), in.readVarint());
+        return new Layout(
+                ids, (kind & BOUNDED) != 0, (kind & NEWER) == 0, in.readBoolean(), in.readVarint(), in.readVarint());
     }
 }

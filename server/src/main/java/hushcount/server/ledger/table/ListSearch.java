@@ -124,7 +124,8 @@ final class ListSearch {
         int firstLiveMinute = table.firstLiveMinute();
         for (int at = 0, count = matching.size; at < count; at++) {
             int event = matching.events[at];
-            found.answers[event] = EventLists.check(shape, 
+            found.answers[event] = EventLists.check(
+                    shape,
                     matching.addresses[at],
                     matching.ends[at],
                     matches[at],

@@ -15,7 +15,8 @@ public final class ListenerBytes {
 
     private static final double PER_FILTERED_PLAY = 2.6;
     /** Its bits in the archive's filter, and a share of the entries that wait for the next archive. */
-    private static final double PER_ARCHIVED_ID = IdArchive.FILTER_BITS_PER_ID / 8.0 + PER_ENTRY * Slot.ARCHIVE_GROWTH / 2;
+    private static final double PER_ARCHIVED_ID =
+            IdArchive.FILTER_BITS_PER_ID / 8.0 + PER_ENTRY * Slot.ARCHIVE_GROWTH / 2;
 
     private ListenerBytes() {}
 
@@ -43,8 +44,7 @@ public final class ListenerBytes {
         if (events < EventLists.MOST_EVENTS) {
             return listed;
         }
-        double perEvent =
-                layout.bounded() ? PER_FILTERED_PLAY + (layout.ids() ? PER_ARCHIVED_ID : 0) : 2 * PER_ENTRY;
+        double perEvent = layout.bounded() ? PER_FILTERED_PLAY + (layout.ids() ? PER_ARCHIVED_ID : 0) : 2 * PER_ENTRY;
         // Every listener passes through a full list.
         return Math.max(listed, Head.RECORD_BYTES + perEvent * events);
     }

@@ -1,11 +1,11 @@
 package hushcount.server.ledger.table;
 
-import java.nio.file.Path;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Parameters;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -66,7 +66,10 @@ final class PlayFilter {
         Memory.putChar(head, BEGAN, firstMinute);
         Memory.putInt(head, IN_NEWEST, plays);
         Memory.putInt(head, IN_ALL, plays);
-        addFilter(head, (plays + Math.max(expectedPlays(head, minute), PLAYS_BETWEEN_CHECKS)) * (expectsSurges() ? FIRST_LEFT_AT : FIRST_SIZE));
+        addFilter(
+                head,
+                (plays + Math.max(expectedPlays(head, minute), PLAYS_BETWEEN_CHECKS))
+                        * (expectsSurges() ? FIRST_LEFT_AT : FIRST_SIZE));
     }
 
     void restore(long head, long key, int playsBefore, int minute) {
@@ -221,7 +224,9 @@ final class PlayFilter {
                     : Math.min(affordablePlays(head), Memory.getInt(head, IN_ALL) * leastGrowth);
             lines.pool.beforeWrite(head, Head.RECORD_BYTES);
             double planned = Math.max(expected, least);
-            addFilter(head, expectsSurges() ? (planned + 2 * PLAYS_BETWEEN_CHECKS) * LATER_LEFT_AT : planned * LATER_SIZE);
+            addFilter(
+                    head,
+                    expectsSurges() ? (planned + 2 * PLAYS_BETWEEN_CHECKS) * LATER_LEFT_AT : planned * LATER_SIZE);
             Memory.putChar(head, BEGAN, minute);
             Memory.putInt(head, IN_NEWEST, 0);
         }

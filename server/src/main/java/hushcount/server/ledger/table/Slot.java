@@ -1,6 +1,5 @@
 package hushcount.server.ledger.table;
 
-import org.jspecify.annotations.Nullable;
 import static hushcount.server.ledger.table.EventLists.UNCOUNTED;
 import static hushcount.server.ledger.table.FingerprintTable.NOWHERE;
 
@@ -8,6 +7,7 @@ import hushcount.privacy.Tree;
 import hushcount.wire.HashRange;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a table holds of the listeners in one range of hashes, in flat regions. A listener's first events are in a

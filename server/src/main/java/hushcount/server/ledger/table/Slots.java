@@ -1,7 +1,7 @@
 package hushcount.server.ledger.table;
 
-import java.nio.file.Path;
 import hushcount.wire.HashRange;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

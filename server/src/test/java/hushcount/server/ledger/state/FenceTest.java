@@ -56,7 +56,8 @@ class FenceTest {
         try (Ledger ledger = Fixtures.emptyLedger(Fixtures.origin(NOON, 0))) {
             assertThat(judge(ledger, new Stamp(7, 1), NOON)).isEqualTo(Verdict.EARLY);
             try (Image image = ledger.image();
-                    Ledger restored = Ledger.restore(Fixtures.GENESIS, Fixtures.SCRATCH, Objects.requireNonNull(image.next()))) {
+                    Ledger restored =
+                            Ledger.restore(Fixtures.GENESIS, Fixtures.SCRATCH, Objects.requireNonNull(image.next()))) {
                 assertThat(judge(restored, new Stamp(7, 0), NOON + 10)).isEqualTo(Verdict.RETRY);
                 assertThat(judge(restored, new Stamp(7, 1), NOON + 10)).isEqualTo(Verdict.COUNTED);
             }

@@ -1,23 +1,23 @@
 package hushcount.server.ledger.state;
 
-import hushcount.server.store.HugePages;
-import hushcount.server.ledger.table.ListenerBytes;
-import hushcount.privacy.Calibration;
-import hushcount.privacy.RuleVersions;
-import java.util.Collections;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.RuleVersions;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.store.HugePages;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -155,7 +155,8 @@ class LargeCapsTest {
         int counted = 0;
         try (Ledger ledger = empty()) {
             for (int minute = FIRST; minute < FIRST + MINUTES; minute++) {
-                counted += Collections.frequency(judge(ledger, caps, minute, listening.eventsIn(minute)), Verdict.COUNTED);
+                counted +=
+                        Collections.frequency(judge(ledger, caps, minute, listening.eventsIn(minute)), Verdict.COUNTED);
             }
             var day = Fixtures.rules(DAY, caps).calibration().parameters();
             assertThat(ledger.listenerBytes())
@@ -203,7 +204,8 @@ class LargeCapsTest {
         long capped = 0;
         try (Ledger ledger = empty()) {
             for (int minute = FIRST; minute < FIRST + quietMinutes; minute++) {
-                capped += Collections.frequency(judge(ledger, caps, minute, day.eventsIn(minute)), Verdict.CAPPED_PER_KEY);
+                capped += Collections.frequency(
+                        judge(ledger, caps, minute, day.eventsIn(minute)), Verdict.CAPPED_PER_KEY);
             }
             int last = FIRST + MINUTES - 1;
             List<Event> surge = IntStream.range(quiet * listeners, plays * listeners)
@@ -215,7 +217,14 @@ class LargeCapsTest {
     }
 
     @ParameterizedTest(name = "cap rule {0}, with {1} events before and {2} between")
-    @CsvSource({"3,0,0,COUNTED", "3,20,20,COUNTED", "3,0,200,COUNTED", "3,200,0,COUNTED", "2,0,0,CAPPED_PER_KEY", "2,0,200,CAPPED_PER_KEY"})
+    @CsvSource({
+        "3,0,0,COUNTED",
+        "3,20,20,COUNTED",
+        "3,0,200,COUNTED",
+        "3,200,0,COUNTED",
+        "2,0,0,CAPPED_PER_KEY",
+        "2,0,200,CAPPED_PER_KEY"
+    })
     void twoKeysWhoseFingerprintsShare32BitsHaveACapEach(int capRule, int before, int between, Verdict expected) {
         versions = new RuleVersions(capRule, 2);
         Caps caps = new Caps(500, 1, 0);
@@ -235,7 +244,11 @@ class LargeCapsTest {
 
     private DayRules rules(int day, Caps caps) {
         DayRules usual = Fixtures.rules(day, caps);
-        return new DayRules(day, Calibration.of(usual.calibration().parameters(), versions), usual.latenessMillis(), usual.earlinessMillis());
+        return new DayRules(
+                day,
+                Calibration.of(usual.calibration().parameters(), versions),
+                usual.latenessMillis(),
+                usual.earlinessMillis());
     }
 
     private static Ledger empty() {

@@ -52,12 +52,13 @@ class LedgerModelTest {
                     Parameters.of(2, 1e-9, Lookups.ANY, new Caps(Caps.MAX_POINTS, 1_000, 300), FIELDS, List.of()),
                     // Ids expire.
                     Parameters.of(
-                            2,
-                            1e-9,
-                            Lookups.ANY,
-                            new Caps(Caps.MAX_POINTS, 1_000, 300),
-                            FIELDS,
-                            List.of(new KeySpec(List.of("track"), 0.3))).withVersions(new RuleVersions(2, 2)),
+                                    2,
+                                    1e-9,
+                                    Lookups.ANY,
+                                    new Caps(Caps.MAX_POINTS, 1_000, 300),
+                                    FIELDS,
+                                    List.of(new KeySpec(List.of("track"), 0.3)))
+                            .withVersions(new RuleVersions(2, 2)),
                     Parameters.of(
                                     2,
                                     1e-9,

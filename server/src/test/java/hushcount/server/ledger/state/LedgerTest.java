@@ -1,8 +1,5 @@
 package hushcount.server.ledger.state;
 
-import hushcount.privacy.Parameters;
-import hushcount.privacy.Calibration;
-import hushcount.privacy.RuleVersions;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static hushcount.server.ledger.Fixtures.batch;
@@ -18,6 +15,7 @@ import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
@@ -85,7 +83,8 @@ class LedgerTest {
 
     @ParameterizedTest(name = "after a day of {0} points under cap rule {1}")
     @CsvSource({"10,2,COUNTED,DUPLICATE", "10,3,COUNTED,DUPLICATE", "2000,3,COUNTED,DUPLICATE", "2000,2,LATE,LATE"})
-    void aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(int points, int capRule, Verdict ofNew, Verdict ofResent) {
+    void aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(
+            int points, int capRule, Verdict ofNew, Verdict ofResent) {
         raiseLatenessAfterADayOf(points, capRule);
         Event counted = new Event(1, 1, T0, "a");
         Event delayed = new Event(1, 2, T0, "b");
@@ -105,8 +104,8 @@ class LedgerTest {
 
     private static Day planned(int day, int points, int capRule, int latenessHours) {
         Parameters parameters = rules(day, new Caps(points, 3, 0)).calibration().parameters();
-        DayPlan plan =
-                new DayPlan(day, Calibration.of(parameters, new RuleVersions(capRule, 2)), new DaySecret("0".repeat(64)));
+        DayPlan plan = new DayPlan(
+                day, Calibration.of(parameters, new RuleVersions(capRule, 2)), new DaySecret("0".repeat(64)));
         return new Day(plan, Duration.ofHours(latenessHours), Duration.ZERO, false, null);
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.table;
 
-import hushcount.server.ledger.Fixtures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -11,6 +10,7 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RuleVersions;
+import hushcount.server.ledger.Fixtures;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
