@@ -110,8 +110,9 @@ final class SaltedNoise implements TreeNoise {
                 BigDecimal difference = variance(shares, Tree.LEVELS - height);
                 ofDifference[height] = Math.sqrt(difference.doubleValue());
                 BigDecimal gain = total.divide(total.add(difference), PRECISION);
-                gains[node] =
-                        gain.multiply(new BigDecimal(0x1p64)).toBigInteger().longValueExact();
+                gains[node] = gain.multiply(BigDecimal.TWO.pow(Long.SIZE))
+                        .toBigInteger()
+                        .longValueExact();
                 fill(shares, 2 * node, height - 1, total.add(difference).divide(FOUR, PRECISION));
                 fill(shares, 2 * node + 1, height - 1, gain.multiply(difference, PRECISION));
             }
