@@ -72,7 +72,7 @@ public final class Ledger implements AutoCloseable {
         this.judge = new Judge(genesis.countKey(), days, outflow);
     }
 
-    /** @param scratch a directory for files with no name, which is made if heavy listeners' ids need it */
+    /** The scratch directory is made once heavy listeners have ids for it. Its files have no names. */
     public static Ledger empty(Genesis genesis, Path scratch, Origin origin, Origin.Shard shard) {
         return new Ledger(
                 genesis,
