@@ -92,7 +92,7 @@ public final class Dump implements AutoCloseable {
 
     /** The pages that are still to be written. */
     public long left() {
-        return waiting.size() + idSteps;
+        return (long) waiting.size() + idSteps;
     }
 
     /** The heap that the notes take. */
