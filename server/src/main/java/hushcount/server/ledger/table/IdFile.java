@@ -150,7 +150,7 @@ final class IdFile {
 
     private static int checksum(ByteBuffer blocks, int block) {
         CRC32C crc = new CRC32C();
-        crc.update(blocks.array(), block * BLOCK_BYTES, BLOCK_BYTES);
+        crc.update(blocks.slice(block * BLOCK_BYTES, BLOCK_BYTES));
         return (int) crc.getValue();
     }
 
