@@ -128,7 +128,8 @@ final class IdArchive {
 
     /** A listener's words lie together, so filling the filter stays in the cache. */
     private long word(int listener, long code) {
-        return filter.address(wordAt(starts[listener] + ((code >>> Integer.SIZE) * count(listener) >>> Integer.SIZE)));
+        return filter.address(
+                wordAt(starts[listener] + (((code >>> Integer.SIZE) * count(listener)) >>> Integer.SIZE)));
     }
 
     private static int wordAt(long place) {
