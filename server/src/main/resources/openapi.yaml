@@ -337,7 +337,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, give-up, list-removed-nodes, declare-lost, declare-moved, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, give-up, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:
@@ -347,6 +347,7 @@ paths:
               properties:
                 now: {description: clock, $ref: "#/components/schemas/Time"}
                 node: {description: "add-node: its id, host, port and zone. drain and give-up: its id.", type: [object, string]}
+                proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}

@@ -5,6 +5,7 @@ import hushcount.formats.Json;
 import hushcount.privacy.Salts;
 import hushcount.rpc.RpcException;
 import hushcount.server.admin.Refusal;
+import hushcount.server.control.FoundingPermit;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
@@ -62,6 +63,7 @@ final class SimulatedNode {
     private final Consumer<View> watcher;
     private @Nullable Life life;
     private int dying;
+    private boolean installed;
 
     /** What an HTTP request has to work with. */
     record Api(Environment env, Services services, Releases releases) {}
@@ -242,6 +244,10 @@ final class SimulatedNode {
         Endpoint peers = born.endpoint;
         boolean misled = hasWrongSecret;
         try {
+            if (!installed && config.genesis().nodes().contains(config.self())) {
+                FoundingPermit.issueForCopiesToo(directory);
+            }
+            installed = true;
             Services services = new Services(
                     process,
                     directory,

@@ -104,6 +104,10 @@ public final class Simulation {
             Disaster disaster = scenario.disaster();
             if (disaster != null) {
                 awaitRelease();
+                if (analyst.values.isEmpty()) {
+                    // The disaster may take every listed key, and leave nothing to check.
+                    analyst.readAllAgain();
+                }
                 world.note("DISASTER " + disaster);
                 disaster.strike(stage);
                 world.sleep(Duration.ofSeconds(3));

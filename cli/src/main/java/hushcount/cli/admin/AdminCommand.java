@@ -14,7 +14,6 @@ import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
-import hushcount.server.tls.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -186,12 +185,21 @@ public final class AdminCommand {
 
     @Command(
             name = "begin",
-            header = "Let a cluster count that was first started over a week after 'init'.",
+            header = "Let a cluster count that was started from copies of the folders that 'init' wrote.",
             description =
                     "It waits, since it may replace a lost one. If it does, restore first, and run this only if the"
                             + " lost one did not run on the UTC day on which this one was started. Otherwise that day's budget"
                             + " would be spent twice: abandon the day instead.")
-    void begin() throws IOException {
+    void begin(
+            @Option(
+                            names = "--first-start",
+                            description = "No cluster has ever run from these folders or their copies.")
+                    boolean firstStart,
+            @Mixin AuthorityKey key)
+            throws IOException {
+        if (firstStart) {
+            key.claim(connection);
+        }
         request(new AdminRequest.Begin());
         System.out.println("The cluster counts.");
     }
@@ -218,19 +226,9 @@ public final class AdminCommand {
             @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days,
-            @Option(
-                            names = "--key",
-                            paramLabel = "FILE",
-                            description =
-                                    "The cluster's ca.key, which stays on this machine (default: the one in --dir).")
-                    @Nullable
-                    Path key)
+            @Mixin AuthorityKey key)
             throws IOException {
-        Path dir = connection.dir();
-        Path keyFile = key != null || dir == null
-                ? key
-                : new ClusterDirectory(dir).admin().resolve(Certificates.AUTHORITY_KEY);
-        new Restore(new BackupFolder(folder), connection.api(Role.OPERATOR), keyFile)
+        new Restore(new BackupFolder(folder), connection.api(Role.OPERATOR), key.file(connection))
                 .run(days == null ? List.of() : days);
     }
 
@@ -255,8 +253,17 @@ public final class AdminCommand {
                             arity = "0..1",
                             description = "Such as 2026-03-05 (default: today, by the cluster's clock).")
                     @Nullable
-                    LocalDate named)
+                    LocalDate named,
+            @Option(
+                            names = "--no-backup",
+                            description = "For a cluster that was created again, and has no backup of its tokens and"
+                                    + " settings. The first ones then hold.")
+                    boolean noBackup,
+            @Mixin AuthorityKey key)
             throws IOException {
+        if (noBackup) {
+            key.claim(connection);
+        }
         Api api = connection.api(Role.OPERATOR);
         LocalDate day = named != null ? named : today(api);
         JsonNode answer = api.admin(new AdminRequest.AbandonDay(day));

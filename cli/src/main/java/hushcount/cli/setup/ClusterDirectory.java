@@ -3,6 +3,7 @@ package hushcount.cli.setup;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
+import hushcount.server.control.FoundingPermit;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
@@ -81,8 +82,7 @@ public record ClusterDirectory(Path root) {
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
-        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli())
-                .writtenAt((testClock == null ? Instant.now() : testClock).toEpochMilli());
+        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli());
 
         // Written aside, so that an interrupted run leaves no half of a cluster.
         ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));
@@ -94,11 +94,23 @@ public record ClusterDirectory(Path root) {
         PrivateFiles.writeJson(draft.templateFile(), new NodeConfig(nodes.getFirst(), nodes, plainHttp, genesis));
         for (NodeAddress node : nodes) {
             draft.writeNode(new NodeConfig(node, nodes, plainHttp, genesis), authority);
+            if (genesis.onTestClock() && !Hosts.isLoopback(node)) {
+                FoundingPermit.issueForCopiesToo(draft.node(node.id()));
+            } else {
+                FoundingPermit.issue(draft.node(node.id()));
+            }
         }
         Directories.syncTree(draft.root());
         Directories.move(draft.admin(), admin());
         Directories.move(draft.nodesFolder(), nodesFolder());
         Files.delete(draft.root());
+    }
+
+    /** Once copies of the folders have begun, the originals that are still here must not begin again. */
+    public void spendPermits() throws IOException {
+        for (NodeDirectory node : nodes()) {
+            new FoundingPermit(node, Instant.now()).spend();
+        }
     }
 
     /** Fails if the authority's key is not here. */

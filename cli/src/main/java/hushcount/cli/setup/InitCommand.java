@@ -56,8 +56,9 @@ public final class InitCommand implements Callable<Integer> {
 
                 Keep %s safe, and off the nodes. It holds the tokens (%s)
                 and the key that signs new nodes' certificates. Clients need only ca.pem and a token.
-                Once the nodes run, check them with: hushcount status --dir %s
-                """, cluster.admin(), Access.file(dir).getFileName(), dir);
+                Once the nodes run, let them count with: hushcount admin begin --first-start --dir %s
+                Then check them with: hushcount status --dir %s
+                """, cluster.admin(), Access.file(dir).getFileName(), dir, dir);
         return 0;
     }
 }

@@ -356,6 +356,19 @@ final class Drill implements AutoCloseable {
                 .containsOnly("retry");
     }
 
+    void assertHonoursNoToken() {
+        byte[] body = Play.ndjson(plays(200)).getBytes(StandardCharsets.UTF_8);
+        assertThat(List.of(
+                        api(Role.INGEST).post("/v1/events", "application/x-ndjson", body),
+                        api(Role.ANALYST).get("/v1/releases/stream?from=" + now),
+                        api(Role.ANALYST).get("/v1/privacy")))
+                .allSatisfy(answer -> {
+                    assertThat(answer.status()).isEqualTo(503);
+                    assertThat(answer.json().required("detail").asString()).contains("restored");
+                });
+        run("admin", "token", "create", "mine", "--role", "operator").failsWith("restored");
+    }
+
     /** In its whole log, since a stack trace can push a line out of the tail. */
     static boolean hasLogged(LocalNode node, String text) {
         try {

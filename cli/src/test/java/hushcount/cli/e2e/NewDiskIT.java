@@ -29,11 +29,7 @@ class NewDiskIT {
             drill.playUntilSettled(3);
             LocalNode founder = drill.node("n1");
 
-            drill.restart(List.of(founder), node -> {
-                node.wipe();
-                Files.delete(node.directory().roster());
-                Files.delete(node.directory().witness());
-            });
+            drill.restart(List.of(founder), NewDiskIT::makeUnused);
 
             drill.await(
                     "the founder to know the others",
@@ -46,6 +42,57 @@ class NewDiskIT {
             drill.playUntilSettled(3);
             drill.assertUnchanged();
         }
+    }
+
+    @Test
+    void aFirstNodeWithANewFolderTakesNoEventsWhileNobodyReachesIt() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START)) {
+            drill.addNodes(2);
+            drill.playUntilSettled(3);
+            LocalNode founder = drill.node("n1");
+            drill.running().forEach(LocalNode::kill);
+
+            drill.restart(List.of(founder), NewDiskIT::makeUnused);
+            drill.awaitWithheld("an earlier cluster");
+            drill.assertHonoursNoToken();
+
+            drill.node("n2").start();
+            drill.node("n3").start();
+            drill.await("the founder to be found", () -> !founder.isAlive());
+            drill.restart(List.of(founder), node -> {
+                makeUnused(node);
+                Files.delete(node.directory().root().resolve("superseded"));
+            });
+            drill.playUntilSettled(3);
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void anOldFolderFindsTheClusterAfterAllItsPeersWereReplaced() throws IOException {
+        try (Drill drill = new Drill(work, 2, Drill.EXACT, START)) {
+            drill.addNodes(1);
+            drill.playUntilSettled(3);
+            LocalNode old = drill.node("n1");
+            byte[] roster = Files.readAllBytes(old.directory().roster());
+            drill.addNodes(2);
+            drill.run("admin", "drain", "n2").ok();
+            drill.run("admin", "drain", "n3").ok();
+            drill.playUntilSettled(3);
+            drill.node("n2").kill();
+            drill.node("n3").kill();
+
+            drill.restart(List.of(old), node -> Files.write(node.directory().roster(), roster));
+
+            drill.cluster.awaitReady(old);
+            drill.playUntilSettled(3);
+        }
+    }
+
+    private static void makeUnused(LocalNode node) throws IOException {
+        node.wipe();
+        Files.delete(node.directory().roster());
+        Files.delete(node.directory().witness());
     }
 
     @Test

@@ -53,9 +53,10 @@ class TotalLossIT {
             operator.run("admin", "backup", backups, "--dir", dir).ok();
 
             drill.restartAll(TotalLossIT::makeUnusedAtRestart);
-            drill.awaitSettled();
+            drill.awaitWithheld("an earlier cluster");
+            drill.assertHonoursNoToken();
             // A daily job may run before the restore does.
-            drill.run("admin", "backup", backups).ok();
+            drill.run("admin", "backup", backups).failsWith("halted");
             Path plan = backups.resolve("2026-03-05/2026-03-05.plan");
             assertThatThrownBy(() -> drill.api(Role.OPERATOR).upload("/v1/backups/2026-03-05.plan", plan, Map.of()))
                     .as("with all that a node holds")
@@ -82,7 +83,7 @@ class TotalLossIT {
             drill.assertUnchanged(START, START);
             drill.assertTakesNoEvents();
             assertThat(operator.run("admin", "audit", "--dir", dir).ok()).contains("revoke-token operator");
-            assertThat(operator.run("status", "--dir", dir).ok()).contains("restored backup");
+            assertThat(operator.run("status", "--dir", dir).ok()).contains("admin begin");
             operator.run("admin", "abandon-day", "--dir", dir).ok();
             operator.run("admin", "clock", RESTART.plus(ofDays(1)), "--dir", dir)
                     .ok();
@@ -111,6 +112,8 @@ class TotalLossIT {
                 changeGenesis(node.directory().config(), "counterShards", 5);
             });
             changeGenesis(drill.cluster.directory().resolve("admin/node-template.json"), "counterShards", 5);
+            drill.awaitWithheld("an earlier cluster");
+            drill.run("admin", "begin", "--first-start").ok();
             drill.awaitSettled();
             drill.playMinute();
             drill.addNodes(2);
@@ -129,7 +132,7 @@ class TotalLossIT {
 
             drill.running().forEach(LocalNode::kill);
             drill.restart(List.of(drill.node("n1")), TotalLossIT::makeUnusedAtRestart);
-            drill.awaitSettled();
+            drill.awaitWithheld("an earlier cluster");
             Path lastShard = backups.resolve("2026-03-07/2026-03-07.11");
             Files.move(lastShard, work.resolve("aside"));
             Files.delete(backups.resolve("2026-03-07/2026-03-07.parity"));
@@ -142,9 +145,8 @@ class TotalLossIT {
     }
 
     @Test
-    void aClusterFromOldFoldersTakesNoEventsUntilItIsRestoredAndToldToBegin() throws IOException {
+    void aClusterThatIsCreatedAgainTakesNoEventsUntilItIsRestoredAndToldToBegin() throws IOException {
         Path backups = work.resolve("backups");
-        Instant late = RESTART.plus(ofDays(30));
         try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {
             drill.playMinute();
             drill.playMinute();
@@ -152,18 +154,17 @@ class TotalLossIT {
             drill.run("admin", "config", "apply", tighter).ok();
             drill.run("admin", "backup", backups).ok();
 
-            drill.restartAll(node -> {
-                makeUnused(node);
-                changeGenesis(node.directory().config(), "testClockMillis", late.toEpochMilli());
-            });
-            assertThat(drill.awaitWithheld("over a week ago").remedy()).contains("admin begin");
-            drill.assertTakesNoEvents();
+            drill.restartAll(TotalLossIT::makeUnusedAtRestart);
+            assertThat(drill.awaitWithheld("an earlier cluster").remedy()).contains("admin restore");
+            drill.assertHonoursNoToken();
+            drill.run("admin", "begin").failsWith("restored");
+            drill.run("admin", "abandon-day").failsWith("restored");
             assertThat(drill.run("admin", "restore", backups).ok()).contains("withheld");
             drill.assertUnchanged(START, START);
             drill.assertTakesNoEvents();
 
             drill.run("admin", "begin").ok();
-            drill.setClock(late);
+            drill.setClock(RESTART);
             drill.playMinute();
             assertThat(drill.api(Role.ANALYST)
                             .read("/v1/privacy")

@@ -22,7 +22,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -188,20 +187,17 @@ class WithholdingIT {
     }
 
     @Test
-    void aDamagedWitnessStopsOnlyItsNodeAndIsMendedByAnothersCopy() throws IOException {
+    void aDamagedWitnessIsWrittenAnewAndStillShowsARollback() throws IOException {
         LocalNode stricken = drill.node("n1");
         Path witness = stricken.directory().witness();
         drill.restart(List.of(stricken), node -> {
             damage(witness);
             Files.write(node.directory().roster(), new byte[0]);
         });
-        drill.await("the node to refuse", () -> !stricken.isAlive());
-        assertThat(stricken.logTail()).contains("witness is damaged", "from another node");
+        drill.cluster.awaitReady();
+        assertThat(Drill.hasLogged(stricken, "witness is damaged")).isTrue();
         drill.playMinute();
 
-        Files.copy(drill.node("n2").directory().witness(), witness, StandardCopyOption.REPLACE_EXISTING);
-        stricken.start();
-        drill.cluster.awaitReady();
         drill.restartAll(drill::saveDisk);
         drill.awaitSettled();
         drill.playMinute();
@@ -369,6 +365,8 @@ class WithholdingIT {
             node.wipe();
             Files.delete(node.directory().witness());
         });
+        drill.awaitWithheld("an earlier cluster");
+        drill.run("admin", "begin", "--first-start").ok();
         drill.awaitSettled();
         drill.pushClock(drill.now());
         drill.await("the release", () -> drill.latest().equals(Optional.of(MIDNIGHT)));

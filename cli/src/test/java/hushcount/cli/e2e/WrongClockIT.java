@@ -34,8 +34,7 @@ class WrongClockIT {
 
     @Test
     void clocksThatAreWrongByADayOrBySecondsCloseNothingEarlyAndReopenNothing() throws Exception {
-        Prerequisite.require(
-                new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "faketime");
+        requireFaketime();
         Tally tally = new Tally();
         Map<Map<String, ?>, JsonNode> answers = new HashMap<>();
         try (LocalCluster cluster = LocalCluster.builder(work)
@@ -73,6 +72,28 @@ class WrongClockIT {
             answers.forEach((question, first) ->
                     assertThat(sum(cluster.api(Role.ANALYST), question)).isEqualTo(first));
         }
+    }
+
+    /** Ten years are past the certificates' end. */
+    @Test
+    void nodesThatRestartFarAheadJoinAndKeepTheTimeOfTheOneThatRan() throws Exception {
+        requireFaketime();
+        try (LocalCluster cluster =
+                LocalCluster.builder(work).javaOptions(LocalCluster.QUICK_START).start()) {
+            restart(cluster, cluster.nodes().get(0), "+10y");
+            restart(cluster, cluster.nodes().get(1), "+10y");
+            Instant sent = Instant.now();
+            for (LocalNode node : cluster.nodes()) {
+                assertThat(new Tally().post(cluster.api(node, Role.INGEST), Play.crowd(300, "hit", node.id(), sent)))
+                        .containsOnly("counted");
+            }
+            assertThat(cluster.api(Role.OPERATOR).status().clock()).isBefore(Instant.now());
+        }
+    }
+
+    private static void requireFaketime() throws IOException, InterruptedException {
+        Prerequisite.require(
+                new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "faketime");
     }
 
     private static JsonNode sum(Api analyst, Map<String, ?> question) {

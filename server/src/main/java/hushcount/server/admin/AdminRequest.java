@@ -18,6 +18,7 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
+    @JsonSubTypes.Type(name = "claim", value = AdminRequest.Claim.class),
     @JsonSubTypes.Type(name = "begin", value = AdminRequest.Begin.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
     @JsonSubTypes.Type(name = "create-token", value = AdminRequest.CreateToken.class),
@@ -45,6 +46,9 @@ public sealed interface AdminRequest {
 
     /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
     record DeclareMoved() implements AdminRequest {}
+
+    /** The word of whoever has the authority's key that there is no backup of tokens and settings to restore. */
+    record Claim(String proof) implements AdminRequest {}
 
     /** The operator's word that no earlier cluster of the same folders ran on the day on which this one was created. */
     record Begin() implements AdminRequest {}

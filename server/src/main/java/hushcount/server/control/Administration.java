@@ -55,6 +55,7 @@ record Administration(
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.DeclareMoved() -> declareMoved();
+            case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
             case AdminRequest.CreateToken(Token token) -> createToken(token);
@@ -148,13 +149,14 @@ record Administration(
             }
         }
         Roster roster = CellPlanner.arrange(
-                new Roster(
-                        old.roster().version() + 1,
-                        plus(old.roster().nodes(), node),
-                        old.roster().controller(),
-                        old.roster().cells()),
-                old.ledgers(),
-                state.policy().settings());
+                        new Roster(
+                                old.roster().version() + 1,
+                                plus(old.roster().nodes(), node),
+                                old.roster().controller(),
+                                old.roster().cells()),
+                        old.ledgers(),
+                        state.policy().settings())
+                .withRemoved(old.roster().removed());
 
         return new Decision(
                 state.with(old.with(roster)),
@@ -255,8 +257,15 @@ record Administration(
         }
     }
 
+    /** {@link Founding} has checked the proof. */
+    private Decision claim() {
+        Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
+        return new Decision(
+                claimed.equals(state.progress()) ? state : state.with(claimed), "claim", Map.of("claimed", true));
+    }
+
     private Decision begin() {
-        Progress begun = state.progress().without(Progress.Hold.LATE_START);
+        Progress begun = state.progress().without(Progress.Hold.UNBEGUN);
         if (begun.halted()) {
             throw new Refusal(409, "The cluster is halted for another reason, which `hushcount status` gives.");
         }

@@ -42,9 +42,6 @@ final class Calendar {
                 genesis.tokens());
         Schedule schedule = new Schedule(1, minute, 0, List.of());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
-        if (genesis.isOldAt(nowMillis)) {
-            progress = progress.with(Progress.Hold.LATE_START);
-        }
         Policy policy = Policy.first(genesis.settings(), ledgers.size() + 1);
         return new ControllerState(new View(1, topology, schedule, progress), policy, List.of());
     }
@@ -63,7 +60,7 @@ final class Calendar {
      */
     static Optional<ControllerState> freeze(
             ControllerState state, long nowMillis, IntFunction<Optional<DayPlan>> plans) {
-        if (state.progress().holds(Progress.Hold.LATE_START)) {
+        if (state.progress().holds(Progress.Hold.UNBEGUN)) {
             return Optional.empty();
         }
         int number = firstUnfrozenDay(state);
@@ -174,7 +171,9 @@ final class Calendar {
                 old.durableMinute(),
                 clock,
                 lostThrough,
-                old.without(Progress.Hold.LATE_START).holds(),
+                old.without(Progress.Hold.UNBEGUN)
+                        .without(Progress.Hold.UNCLAIMED)
+                        .holds(),
                 old.agreed());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + (1L << 32);

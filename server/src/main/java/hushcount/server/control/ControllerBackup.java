@@ -95,16 +95,17 @@ record ControllerBackup(
                 .merged()
                 .map(next::with)
                 .orElse(next);
-        Progress held = state.progress().with(Progress.Hold.RESTORED);
+        Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
-        boolean ranToday = state.progress().holds(Progress.Hold.LATE_START)
+        boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)
                 && takenDay() >= Minutes.day(state.progress().nextMinute());
         boolean mustEnd = ranToday
                 || old.days().stream()
                         .filter(day -> !day.closed())
                         .anyMatch(day ->
                                 wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
-        return mustEnd && !held.equals(state.progress()) ? next.with(held) : next;
+        Progress progress = mustEnd ? claimed.with(Progress.Hold.RESTORED) : claimed;
+        return progress.equals(state.progress()) ? next : next.with(progress);
     }
 
     private Policy mergedPolicy(ControllerState state) {

@@ -16,7 +16,6 @@ import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Outcome;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.view.ClusterClock;
@@ -42,7 +41,7 @@ final class ControllerLeader {
 
     /** What outlasts a term. */
     record Office(
-            Genesis genesis,
+            Founding founding,
             Peers peers,
             Replica replica,
             ControllerMachine machine,
@@ -57,6 +56,8 @@ final class ControllerLeader {
     private final NodeReports nodeReports = new NodeReports();
     private final ReportAges reportAges = new ReportAges();
     private final ClockWatch clockWatch;
+    private final ExpiryGuard expiry;
+    private final FirstMinutes firstMinutes;
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
     private final WitnessedLog log;
@@ -69,9 +70,11 @@ final class ControllerLeader {
         this.env = env;
         this.office = office;
         clockWatch = new ClockWatch(office.clock());
+        expiry = new ExpiryGuard(office.clock(), steadyMillis());
+        firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(
-                env, new KeyHasher(office.genesis().countKey()), office.counters(), office.files());
+                env, new KeyHasher(office.founding().genesis().countKey()), office.counters(), office.files());
         lastOnTimeMillis = steadyMillis();
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
@@ -90,7 +93,9 @@ final class ControllerLeader {
             }
         }
         OptionalLong now = now();
-        if (log.commit(Calendar.publish(state(), nodeReports))) {
+        expiry.observe(lagMillis(now), steadyMillis());
+        if (log.commit(
+                Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next, steadyMillis())))) {
             lastOnTimeMillis = steadyMillis();
             lastReleaseLagSeconds = Math.max(
                             0,
@@ -102,6 +107,8 @@ final class ControllerLeader {
         }
         log.commit(Calendar.agree(state(), nodeReports));
         clockWatch.observe(state(), steadyMillis());
+        log.commit(firstMinutes.correct(state(), steadyMillis()));
+        log.commit(expiry.catchUp(state(), steadyMillis()));
         log.commit(Retention.erase(state(), nodeReports));
         if (now.isPresent()) {
             log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong())));
@@ -116,7 +123,7 @@ final class ControllerLeader {
         Publication published = state().progress().published();
         OptionalLong now = now();
         Status status = new Status(
-                office.genesis().clusterId(),
+                office.founding().genesis().clusterId(),
                 office.peers().self(),
                 now.isPresent() ? Instant.ofEpochMilli(now.getAsLong()) : null,
                 published == null ? null : Instant.ofEpochMilli(Minutes.startMillis(published.minute())),

@@ -8,7 +8,6 @@ import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Order;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.identity.Genesis;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -57,7 +56,7 @@ public final class ControllerService implements AutoCloseable {
     private record Question(Answering answering, CompletableFuture<byte[]> answer) {}
 
     private final Environment env;
-    private final Genesis genesis;
+    private final Founding founding;
     private final Peers peers;
     private final RaftHost raft;
     private final ControllerCopies stored;
@@ -83,7 +82,7 @@ public final class ControllerService implements AutoCloseable {
 
     public ControllerService(
             Environment env,
-            Genesis genesis,
+            Founding founding,
             Peers peers,
             RaftHost raft,
             ControllerCopies stored,
@@ -97,19 +96,19 @@ public final class ControllerService implements AutoCloseable {
         this.survivorCheck = survivorCheck;
         this.counters = counters;
         this.files = files;
-        this.genesis = genesis;
+        this.founding = founding;
         this.peers = peers;
         this.raft = raft;
         this.stored = stored;
         this.rosters = rosters;
         this.clock = TestClock.orElse(
                 wallClock,
-                genesis,
+                founding.genesis(),
                 () -> Optional.ofNullable(machine.state())
                         .map(ControllerState::progress)
                         .orElse(null));
         copies = new CopiedFolders(peers, raft);
-        offers = new RosterOffers(env, rosters, genesis);
+        offers = new RosterOffers(env, rosters, founding.genesis());
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -217,7 +216,10 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> Auditing.decide(admin, order.request())))
+        return ask(leader -> leader.carryOut(order.operator(), admin -> {
+                    founding.admit(order.request(), admin.state().progress());
+                    return Auditing.decide(admin, order.request());
+                }))
                 .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved
                                 && Json.read(answer, Protocol.Outcome.class).status() == 200
                         ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
@@ -245,7 +247,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> backUp() {
-        return ask(leader -> leader.carryOut("", admin -> admin.backUp(genesis)));
+        return ask(leader -> leader.carryOut("", admin -> admin.backUp(founding.genesis())));
     }
 
     private CompletableFuture<byte[]> ask(Answering answering) {
@@ -327,7 +329,7 @@ public final class ControllerService implements AutoCloseable {
             current = new ControllerLeader(
                     env,
                     new ControllerLeader.Office(
-                            genesis, peers, local, machine, board, clock, survivorCheck, counters, files),
+                            founding, peers, local, machine, board, clock, survivorCheck, counters, files),
                     rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);

@@ -33,6 +33,12 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
     Withheld withheld() {
         Progress progress = state.progress();
         int minute = progress.nextMinute();
+        if (progress.holds(Progress.Hold.UNCLAIMED)) {
+            return withheld(
+                    "The nodes began from copies of the folders that `init` wrote, or from old ones, so an earlier cluster may have run from them.",
+                    List.of(),
+                    "If none ever did, run `hushcount admin begin --first-start`. If one still runs, start or reconnect its other nodes. If it is lost, run `hushcount admin restore`, or else `hushcount admin abandon-day --no-backup`.");
+        }
         if (progress.copied() && !progress.rolledBack()) {
             return withheld(
                     "Too many of the controller's folders are copies, new or silent to show that it was not rolled back. If the originals ran on, going on would reuse their noise on other counts.",
@@ -41,14 +47,12 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             + ABANDON + ". " + resumption()
                             + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
         }
-        if (progress.holds(Progress.Hold.LATE_START) && !progress.holds(Progress.Hold.RESTORED)) {
+        if (progress.holds(Progress.Hold.UNBEGUN) && !progress.holds(Progress.Hold.RESTORED)) {
             return withheld(
-                    "The cluster was created from folders that `init` wrote over a week ago, so an earlier one may have spent today's budget and changed its settings and tokens.",
+                    "The cluster was created again, and an earlier cluster may have spent today's budget.",
                     List.of(),
-                    "If there was an earlier one, run `hushcount admin restore` first. Then, if none has run on "
-                            + Minutes.formatDay(Minutes.day(minute))
-                            + " (UTC), run `hushcount admin begin`. Otherwise run "
-                            + ABANDON + ".");
+                    "If none has run on " + Minutes.formatDay(Minutes.day(minute))
+                            + " (UTC), run `hushcount admin begin`. Otherwise run " + ABANDON + ".");
         }
         if (progress.halted() && !progress.rolledBack()) {
             return withheld(

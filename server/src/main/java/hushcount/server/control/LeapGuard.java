@@ -1,7 +1,8 @@
 package hushcount.server.control;
 
+import hushcount.server.control.ClockSample.Standing;
 import java.time.Duration;
-import java.util.function.LongPredicate;
+import java.util.Collection;
 
 /**
  * Leaves a leap forward out of this machine's time, for as long as a peer shows that no such time has passed. A time server
@@ -10,19 +11,48 @@ import java.util.function.LongPredicate;
 final class LeapGuard {
     static final long LEAP_MILLIS = Duration.ofSeconds(10).toMillis();
 
-    private long wallAheadOfSteadyMillis;
+    /** A peer that has not leapt this long after this node contradicts the leap, even if it then falls silent. */
+    private static final long CONTRADICTED_AFTER_MILLIS = Duration.ofSeconds(2).toMillis();
+
+    private long lead;
+    private long leaptAtMillis;
+    private boolean leapt;
+    private Standing standing = Standing.NEW;
 
     LeapGuard(long wallMillis, long steadyMillis) {
-        wallAheadOfSteadyMillis = wallMillis - steadyMillis;
+        lead = wallMillis - steadyMillis;
     }
 
-    /** @param isPeersTime whether a peer's clock, which has not leapt itself, shows about that time */
-    synchronized long guard(long wallMillis, long steadyMillis, LongPredicate isPeersTime) {
-        long expectedMillis = steadyMillis + wallAheadOfSteadyMillis;
-        if (wallMillis - expectedMillis > LEAP_MILLIS && isPeersTime.test(expectedMillis)) {
-            return expectedMillis;
+    /** This node's own sample. */
+    synchronized ClockSample read(long wallMillis, long steadyMillis, Collection<ClockSample> peers) {
+        long wallLead = wallMillis - steadyMillis;
+        if (!leapt) {
+            leaptAtMillis = steadyMillis;
         }
-        wallAheadOfSteadyMillis = wallMillis - steadyMillis;
-        return wallMillis;
+        leapt = wallLead - lead > LEAP_MILLIS && peers.stream().anyMatch(peer -> contradicts(peer, steadyMillis));
+        if (!leapt) {
+            if (standing == Standing.BACKED && !isAbout(wallLead)) {
+                standing = Standing.LAPSED;
+            }
+            lead = wallLead;
+        }
+        return new ClockSample(wallLead, lead, standing, steadyMillis, Long.MIN_VALUE);
+    }
+
+    synchronized void noteAgreed(long agreedLead) {
+        if (isAbout(agreedLead)) {
+            standing = Standing.BACKED;
+        } else if (standing == Standing.BACKED) {
+            standing = Standing.LAPSED;
+        }
+    }
+
+    private boolean isAbout(long otherLead) {
+        return Math.abs(otherLead - lead) <= LEAP_MILLIS;
+    }
+
+    private boolean contradicts(ClockSample peer, long steadyMillis) {
+        return peer.calmlyShows(lead, steadyMillis)
+                && (peer.isValid(steadyMillis) || peer.atMillis() - leaptAtMillis >= CONTRADICTED_AFTER_MILLIS);
     }
 }

@@ -63,7 +63,7 @@ final class LostSpending {
     private IntStream unrecordedDays() {
         // The lost cluster may have run until its successor began.
         IntStream shared = IntStream.of(Minutes.day(schedule.firstMinute()))
-                .filter(day -> day > backup.takenDay() && !accounted.byDay().containsKey(day));
+                .filter(day -> day > backup.takenDay() && !accounted.byDay().containsKey(day) && !hasLostPlanOf(day));
         return Stream.of(
                         view.unrecordedDaysThrough(lastLostDay).filter(day -> !hasLostPlanOf(day)),
                         backup.unrecordedDays().stream().mapToInt(day -> day),

@@ -95,18 +95,23 @@ final class Planner {
                 .filter(node ->
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
+        Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
         Roster arranged = CellPlanner.arrange(
-                new Roster(
-                        old.roster().version(), nodes, controller, old.roster().cells()),
-                ledgers,
-                policy.settings());
+                        new Roster(
+                                old.roster().version(),
+                                nodes,
+                                controller,
+                                old.roster().cells()),
+                        ledgers,
+                        policy.settings())
+                .withRemoved(remaining.removed());
         Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
         if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {
             return Optional.empty();
         }
         return Optional.of(
                 state.with(new Topology(old.version() + 1, roster, old.origin(), ledgers, counters, old.tokens()))
-                        .with(policy.withNextLedgerId(nextLedgerId).withoutDrained(holders)));
+                        .with(remaining));
     }
 
     /** No load is counted for it, so it is balanced only to spread over the zones. */

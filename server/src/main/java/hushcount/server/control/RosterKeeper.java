@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the controller without its help. The roster on disk is only a hint of whom to ask: the node takes the newest
- * that any node knows, and trusts it once most of the controller's members have had their say. A node that has no roster
- * but the first also takes one that is {@linkplain RosterOffers offered}.
+ * that any node knows, and trusts it once most of the controller's members have had their say. It also takes one that
+ * is {@linkplain RosterOffers offered}, unless it knows that the caller was removed.
  */
 public final class RosterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RosterKeeper.class);
@@ -85,9 +85,10 @@ public final class RosterKeeper {
         peers.registerForAnyCertificate(
                 PeerMethod.ROSTER,
                 request -> CompletableFuture.completedFuture(newerThan(Json.read(request, Long.class))));
-        peers.registerForAnyCertificate(
+        peers.registerWithCaller(
                 PeerMethod.OFFER_ROSTER,
-                request -> CompletableFuture.completedFuture(Json.write(consider(Json.read(request, Offer.class)))));
+                (caller, request) -> CompletableFuture.completedFuture(
+                        Json.write(consider(caller, Json.read(request, Offer.class)))));
     }
 
     /**
@@ -102,7 +103,8 @@ public final class RosterKeeper {
                     + String.join(", ", old.controller().holders()));
         }
         // Higher than any roster that the lost members made after this node last heard from them.
-        Roster alone = new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)), old.cells());
+        Roster alone = new Roster(
+                old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)), old.cells(), old.removed());
         AtomicFile.write(orderFile(file), ORDER_FORMAT, Json.write(alone.version()));
         AtomicFile.write(file, FORMAT, Json.write(alone));
     }
@@ -219,10 +221,12 @@ public final class RosterKeeper {
                 .thenApply(answer -> Json.read(answer, Boolean.class));
     }
 
-    /** Returns whether it wants that version. A node that knows of removed nodes does not, since one of them may be calling. */
-    private synchronized boolean consider(Offer offer) {
+    /** Returns whether it wants that version. */
+    private synchronized boolean consider(String caller, Offer offer) {
         boolean blank = startedBlank && !confirmed;
-        if (offer.version() <= current().version() || (!blank && current().version() > firstRoster.version())) {
+        boolean suspect = current().version() > firstRoster.version()
+                && (caller.isEmpty() || current().mayHaveRemoved(caller));
+        if (offer.version() <= current().version() || suspect) {
             return false;
         }
         Roster roster = offer.roster();

@@ -1,13 +1,14 @@
 package hushcount.server.control;
 
 import hushcount.env.Clock;
+import hushcount.server.control.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.ClusterClock;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,71 +16,65 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
  * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is
- * dated to its arrival, so it is never ahead of that peer's clock.
+ * dated to its arrival, so it is never ahead of that peer's clock. Nodes that start with their clocks far ahead cannot outvote
+ * one that has kept the group's time meanwhile.
  */
 public final class SampledClock implements ClusterClock {
     private static final Duration REFRESH = Duration.ofSeconds(1);
-    private static final Duration VALID = Duration.ofSeconds(5);
-
-    /**
-     * A peer's two times, as their leads over this machine's steady clock.
-     *
-     * @param guardedLead of the time that its {@link LeapGuard} gives
-     * @param calmFromMillis when its last leap is long enough ago to be no part of one that all nodes make
-     */
-    private record Sample(long wallLead, long guardedLead, long atMillis, long calmFromMillis) {
-        boolean isValid(long steadyMillis) {
-            return steadyMillis - atMillis <= VALID.toMillis();
-        }
-
-        Sample after(Sample last) {
-            boolean leapt = Math.abs(wallLead - last.wallLead) > LeapGuard.LEAP_MILLIS;
-            return new Sample(
-                    wallLead, guardedLead, atMillis, leapt ? atMillis + VALID.toMillis() : last.calmFromMillis);
-        }
-    }
+    private static final List<Standing> STANDING_CODES = List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED);
 
     private final Peers peers;
     private final Clock machine;
     private final LeapGuard leaps;
-    private final Map<String, Sample> samples = new ConcurrentHashMap<>();
+    private final Map<String, ClockSample> samples = new ConcurrentHashMap<>();
+    private final Map<String, Long> firstAskedAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtMillis = new ConcurrentHashMap<>();
 
     public SampledClock(Clock machine, Peers peers) {
         this.peers = peers;
         this.machine = machine;
         leaps = new LeapGuard(machine.currentTimeMillis(), steadyMillis());
-        peers.register(
-                PeerMethod.CLOCK,
-                _ -> CompletableFuture.completedFuture(ByteBuffer.allocate(2 * Long.BYTES)
-                        .putLong(machine.currentTimeMillis())
-                        .putLong(ownMillis())
-                        .array()));
+        peers.register(PeerMethod.CLOCK, _ -> CompletableFuture.completedFuture(encode(own())));
     }
 
     @Override
     public OptionalLong agreedMillis(List<String> nodes) {
-        long[] readings = sortedReadings(nodes, ownMillis(), Sample::guardedLead);
-        int last = readings.length - majorityOf(nodes);
-        return last < 0 ? OptionalLong.empty() : OptionalLong.of(readings[last]);
+        ClockSample own = own();
+        if (own.guardedLead() != own.wallLead()) {
+            // The peer that contradicts the leap may have left this node's groups.
+            samples.keySet().forEach(this::sampleOf);
+        }
+        List<ClockSample> group = samplesOf(nodes, own);
+        OptionalLong kept = keptLead(nodes, own);
+        int last = group.size() - majorityOf(nodes);
+        if (last < 0 || (kept.isEmpty() && own.standing() == Standing.NEW && awaitsFirstAnswer(nodes))) {
+            return OptionalLong.empty();
+        }
+        long lead = group.stream()
+                .mapToLong(sample -> countedLead(sample, kept))
+                .sorted()
+                .toArray()[last];
+        leaps.noteAgreed(lead);
+        return OptionalLong.of(own.atMillis() + lead);
     }
 
     /** The wall clocks must show it too: a leap that is left out may be one by which slow clocks were set right. */
     @Override
     public boolean isDisputed(long millis, List<String> nodes) {
-        return lacksMajority(millis, sortedReadings(nodes, ownMillis(), Sample::guardedLead), nodes)
-                || lacksMajority(millis, sortedReadings(nodes, machine.currentTimeMillis(), Sample::wallLead), nodes);
+        List<ClockSample> group = samplesOf(nodes, own());
+        long lead = millis - steadyMillis();
+        return backers(lead, group, ClockSample::guardedLead) < majorityOf(nodes)
+                || backers(lead, group, ClockSample::wallLead) < majorityOf(nodes);
     }
 
-    private static boolean lacksMajority(long millis, long[] readings, List<String> nodes) {
-        long backers = Arrays.stream(readings)
-                .filter(reading -> ClockOffset.between(reading, millis).isTolerated())
-                .count();
-        return backers < majorityOf(nodes);
+    @Override
+    public boolean allHaveReached(long millis, List<String> nodes) {
+        return samplesOf(nodes, own()).stream().allMatch(sample -> steadyMillis() + sample.guardedLead() >= millis);
     }
 
     /** From the nearest of these nodes' clocks, so that one wrong peer among several accuses no other node. */
@@ -92,54 +87,90 @@ public final class SampledClock implements ClusterClock {
                 .orElse(ClockOffset.NONE);
     }
 
+    /** A removed node's last word must not hold the time back for ever. */
+    public void forget(Predicate<String> removed) {
+        samples.keySet().removeIf(removed);
+    }
+
+    /** The latest time that a node has carried on from an earlier agreement. Its silence does not take that back. */
+    private OptionalLong keptLead(List<String> nodes, ClockSample own) {
+        return nodes.stream()
+                .map(node -> node.equals(peers.self()) ? own : samples.get(node))
+                .filter(sample -> sample != null && sample.standing() == Standing.BACKED)
+                .mapToLong(ClockSample::guardedLead)
+                .max();
+    }
+
+    private static long countedLead(ClockSample sample, OptionalLong kept) {
+        long lead = sample.guardedLead();
+        return sample.standing() == Standing.NEW && lead - kept.orElse(lead) > LeapGuard.LEAP_MILLIS
+                ? kept.getAsLong()
+                : lead;
+    }
+
+    /** The node that has not answered yet may be the one that has kept the time. */
+    private boolean awaitsFirstAnswer(List<String> nodes) {
+        long steady = steadyMillis();
+        return nodes.stream()
+                .filter(node -> !node.equals(peers.self()) && !samples.containsKey(node))
+                .anyMatch(
+                        node -> steady - firstAskedAtMillis.getOrDefault(node, steady) < ClockSample.VALID.toMillis());
+    }
+
+    private static long backers(long lead, List<ClockSample> group, ToLongFunction<ClockSample> leadOf) {
+        return group.stream()
+                .filter(sample ->
+                        ClockOffset.between(leadOf.applyAsLong(sample), lead).isTolerated())
+                .count();
+    }
+
     private static int majorityOf(List<String> nodes) {
         return nodes.size() / 2 + 1;
     }
 
-    private long[] sortedReadings(List<String> nodes, long ownMillis, ToLongFunction<Sample> lead) {
-        long[] readings = new long[nodes.size()];
-        int known = 0;
+    private List<ClockSample> samplesOf(List<String> nodes, ClockSample own) {
+        List<ClockSample> known = new ArrayList<>(nodes.size());
         for (String node : nodes) {
-            if (node.equals(peers.self())) {
-                readings[known++] = ownMillis;
-            } else {
-                Optional<Sample> sample = sampleOf(node);
-                if (sample.isPresent()) {
-                    readings[known++] = steadyMillis() + lead.applyAsLong(sample.get());
-                }
-            }
+            (node.equals(peers.self()) ? Optional.of(own) : sampleOf(node)).ifPresent(known::add);
         }
-        Arrays.sort(readings, 0, known);
-        return Arrays.copyOf(readings, known);
+        return known;
     }
 
-    private long ownMillis() {
+    private ClockSample own() {
         long steady = steadyMillis();
-        return leaps.guard(
-                machine.currentTimeMillis(),
-                steady,
-                millis -> samples.values().stream()
-                        .filter(sample -> sample.isValid(steady) && sample.calmFromMillis() <= steady)
-                        .anyMatch(sample -> ClockOffset.between(steady + sample.wallLead(), millis)
-                                .isTolerated()));
+        return leaps.read(machine.currentTimeMillis(), steady, samples.values());
     }
 
-    private Optional<Sample> sampleOf(String node) {
+    private Optional<ClockSample> sampleOf(String node) {
         long steady = steadyMillis();
         Long asked = askedAtMillis.get(node);
         if (asked == null || steady - asked > REFRESH.toMillis()) {
+            firstAskedAtMillis.putIfAbsent(node, steady);
             askedAtMillis.put(node, steady);
             var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.CLOCK, Protocol.NOTHING, REFRESH)
-                    .thenAccept(answer -> note(node, ByteBuffer.wrap(answer)));
+                    .thenAccept(answer ->
+                            samples.merge(node, decode(ByteBuffer.wrap(answer)), (last, next) -> next.after(last)));
         }
         return Optional.ofNullable(samples.get(node)).filter(sample -> sample.isValid(steady));
     }
 
-    private void note(String node, ByteBuffer answer) {
+    private static byte[] encode(ClockSample own) {
+        return ByteBuffer.allocate(2 * Long.BYTES + 1)
+                .putLong(own.atMillis() + own.wallLead())
+                .putLong(own.atMillis() + own.guardedLead())
+                .put((byte) STANDING_CODES.indexOf(own.standing()))
+                .array();
+    }
+
+    private ClockSample decode(ByteBuffer answer) {
         // Rounded up, so that the reading stays behind the peer's clock.
         long arrived = Math.ceilDiv(machine.nanoTime(), 1_000_000);
-        Sample fresh = new Sample(answer.getLong() - arrived, answer.getLong() - arrived, arrived, Long.MIN_VALUE);
-        samples.merge(node, fresh, (last, next) -> next.after(last));
+        return new ClockSample(
+                answer.getLong() - arrived,
+                answer.getLong() - arrived,
+                STANDING_CODES.get(answer.get()),
+                arrived,
+                Long.MIN_VALUE);
     }
 
     private long steadyMillis() {

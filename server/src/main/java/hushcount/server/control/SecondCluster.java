@@ -23,7 +23,7 @@ final class SecondCluster {
     SecondCluster(String self, Path mark) throws IOException {
         this.mark = mark;
         reason =
-                "%s has run as a cluster of its own, although the cluster has grown: it started from a new or old folder while no other node could reach it. The events that it acknowledged meanwhile are not counted, so send them again. Its releases spent their days' budget a second time. Move %s away, and install the folder again as 'init' wrote it while the other nodes run."
+                "%s has run as a cluster of its own, although the cluster has grown: it started from a new or old folder while no other node could reach it. A new one has taken no events, unless it was told to begin. Any that it did take are not counted, so send them again, and its releases then spent their days' budget a second time. Move %s away, and install the folder again as 'init' wrote it while the other nodes run."
                         .formatted(self, mark.getParent());
         if (Files.exists(mark)) {
             throw new IOException(reason);

@@ -150,10 +150,10 @@ final class Witness {
                 write(state, true);
             }
         } catch (DamagedFileException e) {
-            throw new IOException(
-                    file + " is damaged. Copy the file of the same name from another node of this cluster, or delete it"
-                            + " if there is none.",
-                    e);
+            LOG.warn("{} is damaged, and is written anew", file);
+            // The mark keeps it from passing for the witness of an unused folder.
+            mark();
+            write(state, false);
         }
     }
 

@@ -55,7 +55,7 @@ final class WitnessedLog {
             ask(roster.controller().members(), 0, Adopt.UNUSED);
             await(office.replica()
                     .propose(ControllerMachine.encode(
-                            Change.between(null, Calendar.create(office.genesis(), now), null))));
+                            Change.between(null, office.founding().create(now), null))));
         }
         state = Objects.requireNonNull(office.machine().state());
         if (roster.version() > state.topology().roster().version()) {

@@ -62,9 +62,7 @@ final class ReleaseStream {
         reply.requireChunks();
         reply.start(200, RowFormat.NDJSON.mediaType());
         Duration patience = Duration.ZERO;
-        for (int minute = Math.max(from, releases.view().schedule().firstMinute());
-                minute <= to;
-                patience = HEARTBEAT) {
+        for (int minute = Math.max(from, releases.view().firstPossibleMinute()); minute <= to; patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
             if (!view.topology().tokens().contains(exchange.token())
                     || !exchange.token().worksAt(views.realMillis(Environment.SYSTEM))) {

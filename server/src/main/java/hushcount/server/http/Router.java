@@ -37,6 +37,9 @@ final class Router extends Handler.Abstract {
 
     private static final Set<String> ABOUT_THIS_NODE = Set.of("/metrics", "/v1/status");
 
+    /** What it takes to restore or claim a cluster. The controller chooses among the orders. */
+    private static final Set<String> FOR_CLAIMING = Set.of("/v1/admin/{action}", "/v1/backups", "/v1/backups/{file}");
+
     static final String STOPPING = "This node is stopping. Ask another node.";
 
     private final List<Route> routes;
@@ -131,7 +134,11 @@ final class Router extends Handler.Abstract {
             return;
         }
         String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
-        Token token = tokens.check(authorization, lane, ABOUT_THIS_NODE.contains(route.path()));
+        boolean aboutThisNode = ABOUT_THIS_NODE.contains(route.path());
+        Token token = tokens.check(authorization, lane, aboutThisNode);
+        if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
+            tokens.requireClaimed();
+        }
         Connection connection = request.getConnectionMetaData().getConnection();
         try (Admission.Ticket ticket =
                 Objects.requireNonNull(admissions.get(lane)).enter(token.name())) {

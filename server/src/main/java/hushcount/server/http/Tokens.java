@@ -7,6 +7,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Waiting;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -56,6 +57,13 @@ final class Tokens {
                                     token.role().name().toLowerCase(Locale.ROOT)));
         }
         return token;
+    }
+
+    /** The first tokens of a cluster that may have been created again could be revoked ones. */
+    void requireClaimed() {
+        if (releases.view().progress().holds(Progress.Hold.UNCLAIMED)) {
+            throw new Refusal(503, Progress.UNCLAIMED_REASON);
+        }
     }
 
     private Optional<Token> lastKnown(String secret) {

@@ -2,7 +2,6 @@ package hushcount.server.identity;
 
 import hushcount.server.settings.Settings;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param settings the first settings
  * @param tokens the first tokens
  * @param testClockMillis where a test cluster's clock starts; null on the real clock
- * @param writtenMillis when {@code init} ran, by the cluster's clock; null in stored formats 1 and 2
  */
 public record Genesis(
         String clusterId,
@@ -29,11 +27,8 @@ public record Genesis(
         List<NodeAddress> nodes,
         Settings settings,
         List<Token> tokens,
-        @Nullable Long testClockMillis,
-        @Nullable Long writtenMillis) {
+        @Nullable Long testClockMillis) {
     public static final int LARGEST_CONTROLLER = 5;
-
-    private static final Duration FOR_FIRST_START = Duration.ofDays(7);
 
     /** Fewer shards cost less, but these must serve whichever nodes are added during the first day. */
     private static final int FEWEST_COUNTER_SHARDS = 48;
@@ -59,50 +54,6 @@ public record Genesis(
 
     public Genesis {
         settings.checkFor(testClockMillis != null);
-    }
-
-    /** One that is kept in no folder, and so never grows old. */
-    public Genesis(
-            String clusterId,
-            HashKey listenerKey,
-            HashKey eventKey,
-            HashKey countKey,
-            int counterShards,
-            List<NodeAddress> nodes,
-            Settings settings,
-            List<Token> tokens,
-            @Nullable Long testClockMillis) {
-        this(
-                clusterId,
-                listenerKey,
-                eventKey,
-                countKey,
-                counterShards,
-                nodes,
-                settings,
-                tokens,
-                testClockMillis,
-                Long.MAX_VALUE);
-    }
-
-    public Genesis writtenAt(long millis) {
-        return new Genesis(
-                clusterId,
-                listenerKey,
-                eventKey,
-                countKey,
-                counterShards,
-                nodes,
-                settings,
-                tokens,
-                testClockMillis,
-                millis);
-    }
-
-    /** Unused folders cannot tell whether copies of them have run. Only their age hints at it. */
-    public boolean isOldAt(long nowMillis) {
-        long written = writtenMillis != null ? writtenMillis : testClockMillis != null ? testClockMillis : 0;
-        return written < nowMillis - FOR_FIRST_START.toMillis();
     }
 
     public static Genesis create(

@@ -12,6 +12,10 @@ public record NodeDirectory(Path root) {
         return root.resolve("tls");
     }
 
+    public Path foundingPermit() {
+        return root.resolve("founding-permit");
+    }
+
     public Path witness() {
         return root.resolve("witness");
     }

@@ -17,6 +17,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Progress;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.Envelope;
@@ -123,9 +124,11 @@ public final class IngestService implements AutoCloseable {
         if (!views.knowsTokens()) {
             throw new Refusal(503, "This node is cut off from the controller, so it cannot check the token.");
         }
-        return view().topology()
-                .authenticate(secret, views.realMillis(env))
-                .filter(token -> token.role() == Role.INGEST);
+        View view = view();
+        if (view.progress().holds(Progress.Hold.UNCLAIMED)) {
+            throw new Refusal(503, Progress.UNCLAIMED_REASON);
+        }
+        return view.topology().authenticate(secret, views.realMillis(env)).filter(token -> token.role() == Role.INGEST);
     }
 
     public String clusterId() {

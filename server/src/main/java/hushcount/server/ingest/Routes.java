@@ -95,7 +95,7 @@ final class Routes {
     /** An event may count in any day that is planned and not closed, but none that a restore has halted. */
     private static List<String> fields(View view) {
         // The fields of restored days may not be those of the first plan to come.
-        List<Day> days = view.progress().holds(Progress.Hold.LATE_START)
+        List<Day> days = view.progress().holds(Progress.Hold.UNBEGUN)
                 ? List.of()
                 : view.schedule().days();
         boolean ending = view.progress().holds(Progress.Hold.RESTORED);

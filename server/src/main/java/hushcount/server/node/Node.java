@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -67,6 +68,7 @@ public final class Node implements AutoCloseable {
                 peers::know,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 metrics));
+        certificates.fallBackOn(() -> Instant.ofEpochMilli(services.link.realMillis(Environment.SYSTEM)));
         ProducerPort producers = running.keep(new ProducerPort(config, host, tls, services.ingest));
         new NodeMetrics(metrics, services.link).register(certificates, services, peers);
         running.keep(new HttpApi(

@@ -7,6 +7,8 @@ import hushcount.server.control.ControllerCopies;
 import hushcount.server.control.ControllerLink;
 import hushcount.server.control.ControllerService;
 import hushcount.server.control.DeadNodes;
+import hushcount.server.control.Founding;
+import hushcount.server.control.FoundingPermit;
 import hushcount.server.control.LastKnownTokens;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.control.SampledClock;
@@ -36,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -54,6 +57,7 @@ public final class Services implements AutoCloseable {
     private final RaftHost raft;
     private final SampledClock wallClock;
     private final DiskProbe diskProbe;
+    private final FoundingPermit permit;
     final RosterKeeper rosters;
     final LastKnownTokens tokens;
 
@@ -84,6 +88,7 @@ public final class Services implements AutoCloseable {
         Path data = directory.data();
         self = config.self().id();
         DataFolder.claim(data, genesis.clusterId(), self);
+        permit = new FoundingPermit(directory, Instant.ofEpochMilli(env.currentTimeMillis()));
         disk = DiskGuard.of(data);
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
@@ -96,6 +101,8 @@ public final class Services implements AutoCloseable {
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
             wallClock = new SampledClock(env, peers);
             link.onChange(this::findOwnLedgerGroup);
+            link.onChange(() ->
+                    wallClock.forget(node -> rosters.cells().roster().node(node).isEmpty()));
             ClusterClock clock = TestClock.orElse(
                     wallClock,
                     genesis,
@@ -113,7 +120,7 @@ public final class Services implements AutoCloseable {
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
                     env,
-                    genesis,
+                    new Founding(genesis, permit, authority),
                     peers,
                     raft,
                     new ControllerCopies(directory, link::current),
@@ -133,9 +140,9 @@ public final class Services implements AutoCloseable {
                     () -> clock.agreedMillis(clockGroup()),
                     metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
-            Worker tokenSaver = running.keep(new Worker(env, "token-saver", this::saveTokens));
-            link.onChange(tokenSaver::wake);
-            tokenSaver.start();
+            Worker viewNoter = running.keep(new Worker(env, "view-noter", this::noteViewInFolder));
+            link.onChange(viewNoter::wake);
+            viewNoter.start();
             ready = new Readiness(env, self, link, controller::ready, () -> report(List.of()), copier::fetchedBytes);
             catalogue = new SharedCatalogue(files, link, disk);
             backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
@@ -201,9 +208,10 @@ public final class Services implements AutoCloseable {
                 .toList();
     }
 
-    private Duration saveTokens() throws IOException {
+    private Duration noteViewInFolder() throws IOException {
         View view = link.current();
         if (view != null) {
+            permit.spend();
             tokens.save(view.topology().tokens());
         }
         return Duration.ofHours(1);

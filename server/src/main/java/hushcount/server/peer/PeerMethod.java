@@ -55,6 +55,8 @@ public final class PeerMethod {
 
     /** Where the ledgers' streams stood at the end of a day, for a counter shard that begins there. */
     public static final int COUNTER_POSITION = 53;
+    /** A day's last publication, answered with the origin that its archive records. */
+    public static final int DAY_ORIGIN = 58;
 
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */
     public static final int VOUCH = 69;

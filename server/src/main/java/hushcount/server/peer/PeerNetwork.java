@@ -105,6 +105,12 @@ public final class PeerNetwork implements Peers, AutoCloseable {
         handlers.put(method, handler);
     }
 
+    @Override
+    public void registerWithCaller(int method, RpcHandler.WithToken handler) {
+        server.registerWithToken(method, handler);
+        handlers.put(method, request -> handler.handle(self, request));
+    }
+
     /** Tells how often this node has called each method on other nodes. */
     public void countCalls(BiConsumer<Integer, Long> methodAndCalls) {
         callsByMethod.forEach((method, calls) -> methodAndCalls.accept(method, calls.sum()));

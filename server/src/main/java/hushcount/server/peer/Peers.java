@@ -34,4 +34,9 @@ public interface Peers {
     default void registerForAnyCertificate(int method, RpcHandler handler) {
         register(method, handler);
     }
+
+    /** The same for a method that judges its caller itself. It is given that node's id, which is empty if it cannot be told. */
+    default void registerWithCaller(int method, RpcHandler.WithToken handler) {
+        registerForAnyCertificate(method, request -> handler.handle("", request));
+    }
 }

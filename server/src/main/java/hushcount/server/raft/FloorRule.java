@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,7 +55,8 @@ final class FloorRule {
         if (!members.everyMajorityMeets(witnesses(self, members, answers, dead))) {
             return waitingFor(members.all(), answers);
         }
-        if (!members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))) {
+        if (!members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))
+                || mayBeRetiredPair(view, answers)) {
             return new Waiting("too few copies are intact to be sure that nothing acknowledged is lost; intact: "
                     + nodesThat(ReplicaStanding::intact, answers) + aboutCopies(answers));
         }
@@ -94,9 +96,23 @@ final class FloorRule {
      * and now only that one remembers it.
      */
     private static boolean mayHaveBeenDeclaredDead(Membership voters, Map<String, ReplicaStanding> answers) {
-        return !voters.hasMajorityIn(nodesThat(ReplicaStanding::intact, answers))
-                && nodesThat(answer -> answer.intact() && answer.gate() != Gate.State.NO_FLOOR, answers)
-                        .isEmpty();
+        return !voters.hasMajorityIn(nodesThat(ReplicaStanding::intact, answers)) && !hasIntactKeptRunning(answers);
+    }
+
+    /** If both of two were moved in turn, the second one's original knows of the first one's successor, but not of its own. */
+    private static boolean mayBeRetiredPair(GroupView view, Map<String, ReplicaStanding> answers) {
+        Successions newest = Successions.knownTo(answers.values());
+        return view.members().size() == 2
+                && !hasIntactKeptRunning(answers)
+                && nodesThat(ReplicaStanding::isCopy, answers).stream()
+                        .anyMatch(node -> Objects.requireNonNull(answers.get(node))
+                                        .successions()
+                                        .of(node)
+                                < newest.of(node));
+    }
+
+    private static boolean hasIntactKeptRunning(Map<String, ReplicaStanding> answers) {
+        return answers.values().stream().anyMatch(answer -> answer.intact() && answer.gate() != Gate.State.NO_FLOOR);
     }
 
     /** A replica is no witness of its own past, except of what it decided as the only member, or at the operator's word. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLEngine;
@@ -18,44 +19,53 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * The JDK's checks of a peer's certificate, made no earlier than at the certificate's own start. The authority dates none ahead,
- * so one that is not valid yet shows only that this node's clock is slow, which must not cut it off.
+ * The JDK's checks of a peer's certificate, at a date that keeps a wrong clock from cutting this node off.
+ *
+ * <ul>
+ *   <li>The authority dates no certificate ahead, so one that is not valid yet shows only that the clock is slow.
+ *   <li>If the clock is past this node's own certificate, it calls peers as of that one's start. They refuse it if it has really
+ *       expired, and else tell it the time by which it checks its callers.
+ * </ul>
  */
 final class PeerTrust extends X509ExtendedTrustManager {
     private final List<X509Certificate> authorities;
+    private final Supplier<X509Certificate> own;
+    private final Supplier<Instant> agreedTime;
 
-    PeerTrust(List<X509Certificate> authorities) {
+    PeerTrust(List<X509Certificate> authorities, Supplier<X509Certificate> own, Supplier<Instant> agreedTime) {
         this.authorities = authorities;
+        this.own = own;
+        this.agreedTime = agreedTime;
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        checksFor(chain).checkClientTrusted(chain, type);
+        checksFor(chain, dateForCallers()).checkClientTrusted(chain, type);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        checksFor(chain).checkClientTrusted(chain, type, socket);
+        checksFor(chain, dateForCallers()).checkClientTrusted(chain, type, socket);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        checksFor(chain).checkClientTrusted(chain, type, engine);
+        checksFor(chain, dateForCallers()).checkClientTrusted(chain, type, engine);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        checksFor(chain).checkServerTrusted(chain, type);
+        checksFor(chain, dateForCalling()).checkServerTrusted(chain, type);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        checksFor(chain).checkServerTrusted(chain, type, socket);
+        checksFor(chain, dateForCalling()).checkServerTrusted(chain, type, socket);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        checksFor(chain).checkServerTrusted(chain, type, engine);
+        checksFor(chain, dateForCalling()).checkServerTrusted(chain, type, engine);
     }
 
     @Override
@@ -63,15 +73,27 @@ final class PeerTrust extends X509ExtendedTrustManager {
         return authorities.toArray(X509Certificate[]::new);
     }
 
-    private X509ExtendedTrustManager checksFor(X509Certificate[] chain) throws CertificateException {
+    private Instant dateForCallers() {
+        return isPastOwn() ? agreedTime.get() : Instant.now();
+    }
+
+    private Instant dateForCalling() {
+        return isPastOwn() ? own.get().getNotBefore().toInstant() : Instant.now();
+    }
+
+    private boolean isPastOwn() {
+        return Instant.now().isAfter(own.get().getNotAfter().toInstant());
+    }
+
+    private X509ExtendedTrustManager checksFor(X509Certificate[] chain, Instant date) throws CertificateException {
         Set<TrustAnchor> anchors = authorities.stream()
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet());
         try {
             PKIXBuilderParameters rules = new PKIXBuilderParameters(anchors, null);
             rules.setRevocationEnabled(false);
-            rules.setDate(Date.from(Collections.max(
-                    List.of(Instant.now(), chain[0].getNotBefore().toInstant()))));
+            rules.setDate(Date.from(
+                    Collections.max(List.of(date, chain[0].getNotBefore().toInstant()))));
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(new CertPathTrustManagerParameters(rules));
             return (X509ExtendedTrustManager) factory.getTrustManagers()[0];

@@ -68,7 +68,11 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
 
     /** Of the certificate in use, which is not the file's while that cannot be used. */
     Instant expiry() {
-        return identity(newest()).chain.getFirst().getNotAfter().toInstant();
+        return certificate().getNotAfter().toInstant();
+    }
+
+    X509Certificate certificate() {
+        return identity(newest()).chain.getFirst();
     }
 
     /** Files that cannot be used are tried again each time, since a change of owner leaves their times as they are. */

@@ -9,6 +9,7 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -25,11 +26,12 @@ public final class TlsFiles {
     private final RenewingKeyManager forHttp;
     private final SSLContext context;
     private final SSLContext httpContext;
+    private volatile Supplier<Instant> agreedTime = Instant::now;
 
     /** All that a running node presents. */
     public TlsFiles(Path dir) throws IOException {
         own = identityIn(dir);
-        context = context(dir, own);
+        context = context(dir, own, () -> agreedTime.get());
         Path certificate = dir.resolve(HTTP_CERTIFICATE);
         Path key = dir.resolve(HTTP_KEY);
         boolean hasOperatorsOwn = Files.exists(certificate) || Files.exists(key);
@@ -42,7 +44,7 @@ public final class TlsFiles {
      * are in the directory at that time, so renewing them needs no restart. A change of authorities does.
      */
     public static SSLContext load(Path dir) throws IOException {
-        return context(dir, identityIn(dir));
+        return context(dir, identityIn(dir), Instant::now);
     }
 
     private static RenewingKeyManager identityIn(Path dir) throws IOException {
@@ -54,8 +56,15 @@ public final class TlsFiles {
         return context;
     }
 
-    private static SSLContext context(Path dir, KeyManager identity) throws IOException {
-        TrustManager trust = new PeerTrust(TrustedCertificates.read(dir.resolve(AUTHORITY)));
+    /** Gives the time by which callers are checked while this node's own clock is past its certificate. */
+    public void fallBackOn(Supplier<Instant> peersTime) {
+        agreedTime = peersTime;
+    }
+
+    private static SSLContext context(Path dir, RenewingKeyManager identity, Supplier<Instant> agreedTime)
+            throws IOException {
+        TrustManager trust =
+                new PeerTrust(TrustedCertificates.read(dir.resolve(AUTHORITY)), identity::certificate, agreedTime);
         try {
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(new KeyManager[] {identity}, new TrustManager[] {trust}, null);

@@ -15,6 +15,11 @@ public interface ClusterClock {
         return false;
     }
 
+    /** Whether every one of the nodes' clocks that answers shows that time or a later one. */
+    default boolean allHaveReached(long millis, List<String> nodes) {
+        return true;
+    }
+
     /** Whether it moves by itself, so that work can be timed by how far away the minute's end is. */
     default boolean flows() {
         return true;

@@ -50,6 +50,10 @@ public record Day(
         return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, true, last);
     }
 
+    public Day beginningAt(int minute) {
+        return new Day(plan, lateness, earliness, retentionDays, counterShards, minute, closed, closing);
+    }
+
     boolean isComplete() {
         return counterShards > 0 && firstMinute > 0;
     }

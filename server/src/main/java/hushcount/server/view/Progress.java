@@ -25,6 +25,9 @@ public record Progress(
         int lostThroughMinute,
         List<Hold> holds,
         @Nullable Publication agreed) {
+    public static final String UNCLAIMED_REASON =
+            "This cluster has not been restored, nor told that this is its first start, so its tokens may be revoked ones.";
+
     public enum Hold {
         /** The controller's folders are copies, and the originals may have used any secret that they hold. */
         COPIED,
@@ -32,8 +35,10 @@ public record Progress(
         UNVOUCHED,
         /** A restored backup shows that an open day was begun before, or that its plan has too large a budget or other fields. */
         RESTORED,
-        /** The cluster was created from old folders, so an earlier one may have run from them. No day is planned meanwhile. */
-        LATE_START
+        /** The cluster was created from copied or used folders, so an earlier one may have run from them. No day is planned meanwhile. */
+        UNBEGUN,
+        /** It has not been restored either, so its tokens may be revoked ones. */
+        UNCLAIMED
     }
 
     public Progress {

@@ -5,18 +5,30 @@ import hushcount.server.identity.NodeAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes, and which of them run the controller. Of two rosters, the one with the higher version is newer.
  *
  * @param cells each node is in one; see {@link Cells}. Stored format 1 names none, and all its nodes are one cell.
+ * @param removed the ids that have left for good; unknown in stored formats 1 and 2
  */
-public record Roster(long version, List<NodeAddress> nodes, Placement controller, List<List<String>> cells) {
+public record Roster(
+        long version,
+        List<NodeAddress> nodes,
+        Placement controller,
+        List<List<String>> cells,
+        @Nullable List<String> removed) {
     public Roster {
         cells = Objects.requireNonNullElseGet(cells, () -> oneCell(nodes));
     }
 
-    /** One whose nodes are all one cell. */
+    /** One that no node has left. */
+    public Roster(long version, List<NodeAddress> nodes, Placement controller, List<List<String>> cells) {
+        this(version, nodes, controller, cells, List.of());
+    }
+
+    /** One whose nodes are also all one cell. */
     public Roster(long version, List<NodeAddress> nodes, Placement controller) {
         this(version, nodes, controller, oneCell(nodes));
     }
@@ -26,7 +38,16 @@ public record Roster(long version, List<NodeAddress> nodes, Placement controller
     }
 
     public Roster withVersion(long changed) {
-        return new Roster(changed, nodes, controller, cells);
+        return new Roster(changed, nodes, controller, cells, removed);
+    }
+
+    public Roster withRemoved(@Nullable List<String> ids) {
+        return new Roster(version, nodes, controller, cells, ids);
+    }
+
+    /** False for a member, and for a node that was added since. */
+    public boolean mayHaveRemoved(String node) {
+        return removed == null || removed.contains(node);
     }
 
     /** Whether a node is kept free of shards, for the controller's sake. */

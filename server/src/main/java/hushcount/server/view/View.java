@@ -32,7 +32,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
     }
 
     public Standing standing(int minute) {
-        if (minute < schedule.firstMinute()) {
+        if (minute < firstPossibleMinute()) {
             return Unreadable.NEVER;
         }
         if (Minutes.day(minute) < schedule.firstRetainedDay()) {
@@ -50,10 +50,15 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         return mayBeRestored(Minutes.day(minute)) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
     }
 
+    /** A cluster that waits to begin may have an earlier one's releases restored. */
+    public int firstPossibleMinute() {
+        return progress.holds(Progress.Hold.UNBEGUN) ? 0 : schedule.firstMinute();
+    }
+
     /** The operator has until counting resumes to restore what a rollback lost. The day that was open is in no backup. */
     private boolean mayBeRestored(int day) {
         int lastOpen = Minutes.day(progress.nextMinute()) - (progress.halted() ? 0 : 1);
-        return progress.lostTheLatest() && day < lastOpen;
+        return progress.holds(Progress.Hold.UNBEGUN) || (progress.lostTheLatest() && day < lastOpen);
     }
 
     /** The schedule's unrecorded days, and those up to this one that the history which a halt has cut off may have run. */

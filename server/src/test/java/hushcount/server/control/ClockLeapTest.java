@@ -70,14 +70,81 @@ class ClockLeapTest {
     }
 
     @Test
-    @KnownBug(ids = "L28", shownBy = "the time on the node whose clock is right")
     void twoNodesThatRestartWithClocksAheadMoveNoTime() {
         machines.put("a", new Machine("a", DAY));
         machines.put("b", new Machine("b", DAY));
         letTimePass();
+        assertAllAgreeOn(0);
+        assertThat(machines.values()).allMatch(machine -> machine.clock.isDisputed(START + elapsedMillis, GROUP));
+
+        machines.remove("c");
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void nodesThatRestartAheadWaitForTheThirdNodesFirstAnswer() {
+        Machine slowToAnswer = machines.remove("c");
+        machines.put("a", new Machine("a", DAY));
+        machines.put("b", new Machine("b", DAY));
+        letASecondPass();
+        letASecondPass();
+        assertThat(machines.get("a").clock.agreedMillis(GROUP)).isEmpty();
+
+        machines.put("c", slowToAnswer);
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void aClockThatFellBackHoldsBackNoNodesThatRestart() {
+        machines.keySet().retainAll(List.of("c"));
+        machines.get("c").errorMillis = -DAY;
+        machines.put("a", new Machine("a", 0));
+        machines.put("b", new Machine("b", 0));
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void aClockThatStartsSlowHoldsNobodyBack() {
+        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? -DAY : 0)));
+        letTimePass();
+        machines.put("a", new Machine("a", 0));
+        machines.put("b", new Machine("b", 0));
+        letTimePass();
+        assertAllAgreeOn(0);
+        assertThat(machines.values()).noneMatch(machine -> machine.clock.allHaveReached(START, GROUP));
+    }
+
+    /** Its nodes see exactly what those of {@link #aClockThatStartsSlowHoldsNobodyBack} do, a day later. */
+    @Test
+    @KnownBug(ids = "L28", shownBy = "the time on the node whose clock is right")
+    void twoOfThreeNodesThatAllStartWithClocksAheadMoveNoTime() {
+        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? 0 : DAY)));
+        letTimePass();
         assertThat(machines.get("c").clock.agreedMillis(GROUP).orElse(0))
                 .as("the time on the node whose clock is right")
                 .isLessThanOrEqualTo(START + elapsedMillis);
+    }
+
+    @Test
+    void aLeapIsFollowedOnceTheNodeThatContradictedItIsRemoved() {
+        machines.get("a").errorMillis = DAY;
+        machines.get("b").errorMillis = DAY;
+        letTimePass();
+        machines.remove("c");
+        machines.values().forEach(machine -> machine.clock.forget("c"::equals));
+        letTimePass();
+        assertAllAgreeOn(DAY);
+    }
+
+    @Test
+    void aNodeThatDiedBeforeALeapDoesNotHoldItBack() {
+        machines.remove("c");
+        machines.values().forEach(machine -> machine.errorMillis = DAY);
+        letTimePass();
+        assertAllAgreeOn(DAY);
     }
 
     @Test
@@ -98,7 +165,6 @@ class ClockLeapTest {
     }
 
     @Test
-    @KnownBug(ids = "L28", shownBy = "the time after the pause")
     void aLeapStaysLeftOutWhenTheSteadyNodePauses() {
         machines.get("a").errorMillis = DAY;
         machines.get("b").errorMillis = DAY;
@@ -107,6 +173,7 @@ class ClockLeapTest {
 
         Machine paused = machines.remove("c");
         letTimePass();
+        assertAllAgreeOn(0);
         machines.put("c", paused);
         letTimePass();
         assertThat(paused.clock.agreedMillis(GROUP).orElse(0))

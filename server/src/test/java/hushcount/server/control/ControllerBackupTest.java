@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
@@ -290,10 +289,10 @@ class ControllerBackupTest {
     }
 
     @Test
-    void aClusterFromOldFoldersPlansNothingUntilItIsToldToBegin() {
+    void aClusterFromCopiesPlansNothingUntilItIsToldToBegin() {
         cluster.order(new AdminRequest.ApplyConfig(epsilon(1)));
         ControllerBackup backup = backUp();
-        recreateAtNoonOf(8, genesis().writtenAt(START));
+        recreateFromCopiesAtNoonOf(8);
         restore(backup);
         cluster.freeze(now);
         assertThat(cluster.state.schedule().days()).isEmpty();
@@ -307,10 +306,10 @@ class ControllerBackupTest {
     }
 
     @Test
-    void aClusterFromOldFoldersCannotBeginADayOnWhichTheLostOneWasBackedUp() {
+    void aClusterFromCopiesCannotBeginADayOnWhichTheLostOneWasBackedUp() {
         runUntilNoonOf(8);
         ControllerBackup backup = backUp();
-        recreateAtNoonOf(8, genesis().writtenAt(START));
+        recreateFromCopiesAtNoonOf(8);
         restore(backup);
         assertThatThrownBy(() -> cluster.order(new AdminRequest.Begin())).hasMessageContaining("another reason");
         abandon();
@@ -319,17 +318,10 @@ class ControllerBackupTest {
     }
 
     @Test
-    void aFirstStartWithinAWeekNeedsNoOrder() {
-        recreateAtNoonOf(7, genesis().writtenAt(START));
-        assertThat(cluster.state.progress().halted()).isFalse();
-    }
-
-    @Test
-    @KnownBug(ids = "N6", shownBy = "a successor on a day that the lost cluster had begun")
     void aClusterThatIsLostInItsFirstWeekDoesNotSpendThatDayTwice() {
         ControllerBackup yesterdays = backUp();
         runUntilNoonOf(1);
-        recreateAtNoonOf(1, genesis().writtenAt(START));
+        recreateFromCopiesAtNoonOf(1);
         restore(yesterdays);
         assertThat(cluster.state.progress().halted())
                 .as("a successor on a day that the lost cluster had begun")
@@ -352,12 +344,14 @@ class ControllerBackupTest {
     }
 
     private void recreateAtNoonOf(int day) {
-        recreateAtNoonOf(day, genesis());
+        now = noonOf(day);
+        cluster.state = Calendar.create(genesis(), now);
+        cluster.freeze(now);
     }
 
-    private void recreateAtNoonOf(int day, Genesis genesis) {
+    private void recreateFromCopiesAtNoonOf(int day) {
         now = noonOf(day);
-        cluster.state = Calendar.create(genesis, now);
+        cluster.state = Founding.inDoubt(Calendar.create(genesis(), now));
         cluster.freeze(now);
     }
 

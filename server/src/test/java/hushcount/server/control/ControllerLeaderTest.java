@@ -299,7 +299,7 @@ class ControllerLeaderTest implements Peers {
         leadership = new ControllerLeader(
                 Environment.SYSTEM,
                 new ControllerLeader.Office(
-                        genesis,
+                        new Founding(genesis, null, null),
                         this,
                         replica,
                         replica.machine,

@@ -57,7 +57,7 @@ class ControllerServiceTest {
         StagedReplica replica = new StagedReplica();
         try (var _ = new ControllerService(
                 Environment.SYSTEM,
-                config.genesis(),
+                new Founding(config.genesis(), null, null),
                 peers,
                 new Host(replica),
                 new ControllerCopies(new NodeDirectory(directory), () -> null),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
-import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
@@ -24,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** n1 starts from a folder as {@code init} wrote it. Calls are answered at once. */
 class RosterOffersTest {
@@ -32,7 +33,7 @@ class RosterOffersTest {
     private final List<NodeAddress> nodes =
             IntStream.range(0, 5).mapToObj(i -> PaperCluster.node(i, 0)).toList();
     private final Roster grown = new Roster(9, nodes.subList(0, 3), Placement.on(List.of("n1", "n2", "n3")));
-    private final Map<String, RpcHandler> handlers = new HashMap<>();
+    private final Map<String, RpcHandler.WithToken> handlers = new HashMap<>();
     private Genesis genesis = Genesis.create(nodes.subList(0, 1), Settings.DEFAULT, List.of(), null);
 
     @TempDir
@@ -86,33 +87,21 @@ class RosterOffersTest {
         assertThat(blank.current()).isEqualTo(replaced);
     }
 
-    @Test
-    void aNodeThatHasARosterTakesNoOffer() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeTakesNoOfferFromOneThatWasOrMayHaveBeenRemoved(boolean known) throws IOException {
+        Roster saved = grown.withRemoved(known ? List.of("n4") : null);
         RosterKeeper member = start(0);
-        member.adoptFromController(grown);
+        member.adoptFromController(saved);
         member.save();
         RosterKeeper restarted = start(0);
 
         offer(3, new Roster(99, nodes, Placement.on(List.of("n4"))), true);
 
-        assertThat(restarted.current()).isEqualTo(grown);
+        assertThat(restarted.current()).isEqualTo(saved);
     }
 
     @Test
-    @KnownBug(ids = "L13", shownBy = "founding while the real members are out of reach")
-    void aFounderThatNobodyReachesDoesNotFoundAgain() throws IOException {
-        start(1).adoptFromController(grown);
-        RosterKeeper founder = start(0);
-
-        ask(founder, MANY_ROUNDS);
-
-        assertThat(founder.confirmed())
-                .as("founding while the real members are out of reach")
-                .isFalse();
-    }
-
-    @Test
-    @KnownBug(ids = "H13", shownBy = "the roster of an old folder")
     void anOldFolderFindsTheClusterAfterAllItsPeersWereReplaced() throws IOException {
         RosterKeeper member = start(0);
         member.adoptFromController(grown);
@@ -149,15 +138,21 @@ class RosterOffersTest {
                 (_, _) -> {});
     }
 
-    private record DirectPeers(String self, Map<String, RpcHandler> handlers) implements Peers {
+    private record DirectPeers(String self, Map<String, RpcHandler.WithToken> handlers) implements Peers {
         @Override
         public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-            return handlers.getOrDefault(node + " " + method, _ -> CompletableFuture.failedFuture(new IOException()))
-                    .handle(request);
+            return handlers.getOrDefault(
+                            node + " " + method, (_, _) -> CompletableFuture.failedFuture(new IOException()))
+                    .handle(self, request);
         }
 
         @Override
         public void register(int method, RpcHandler handler) {
+            registerWithCaller(method, (_, request) -> handler.handle(request));
+        }
+
+        @Override
+        public void registerWithCaller(int method, RpcHandler.WithToken handler) {
             handlers.put(self + " " + method, handler);
         }
     }

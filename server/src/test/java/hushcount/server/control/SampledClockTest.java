@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class SampledClockTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final long DAY = 86_400_000;
+    private static final byte BACKED = 1;
     private static final List<String> GROUP = List.of("self", "a", "b");
 
     @Test
@@ -75,9 +76,10 @@ class SampledClockTest {
             public CompletableFuture<byte[]> call(
                     Lane lane, String node, int method, byte[] request, Duration timeout) {
                 return others.containsKey(node)
-                        ? CompletableFuture.completedFuture(ByteBuffer.allocate(16)
+                        ? CompletableFuture.completedFuture(ByteBuffer.allocate(17)
                                 .putLong(others.get(node))
                                 .putLong(others.get(node))
+                                .put(BACKED)
                                 .array())
                         : new CompletableFuture<>();
             }

@@ -3,10 +3,7 @@ package hushcount.server.control;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.control.Witness.Adopt;
 import hushcount.server.control.Witness.Answer;
@@ -121,11 +118,10 @@ class WitnessTest {
         Files.createLink(saved, node.witness());
         assertVouches(restartAndRecord(5), 5);
         Files.move(saved, node.witness(), REPLACE_EXISTING);
-        assertThatThrownBy(this::restart).hasMessageContaining("damaged");
+        assertAbstains(restartAndRecord(0), 0);
     }
 
     @Test
-    @KnownBug(ids = "H23", shownBy = "a start with a damaged witness")
     void aNodeWithADamagedWitnessStartsWithoutTheOperator() throws IOException {
         found();
         restartAndRecord(5);
@@ -134,7 +130,9 @@ class WitnessTest {
             bytes[at] ^= 1;
         }
         Files.write(node.witness(), bytes);
-        assertThatCode(this::restart).as("a start with a damaged witness").doesNotThrowAnyException();
+        Files.delete(node.data().resolve("witnessed"));
+        assertAbstains(found(), 0);
+        assertAbstains(restartAndRecord(6), 6);
     }
 
     @Test

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopiedFolderTest extends RaftContract {
     private static final String COPIES = "in copied folders";
@@ -72,9 +74,10 @@ class CopiedFolderTest extends RaftContract {
         }
     }
 
-    @Test
-    void theOriginalsOfMovedFoldersCountAsCopies() throws Exception {
-        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+    @ParameterizedTest
+    @ValueSource(strings = {"a b c", "a b"})
+    void theOriginalsOfMovedFoldersCountAsCopies(String members) throws Exception {
+        try (var group = new TestGroup(rig, members.split(" ")).startAll()) {
             for (String node : List.of("a", "b")) {
                 group.assertNothingLost();
                 group.stop(node);
@@ -84,7 +87,7 @@ class CopiedFolderTest extends RaftContract {
                 group.start(node);
             }
             group.assertNothingLost();
-            group.stop("c");
+            group.members().stream().skip(2).forEach(group::stop);
             group.write(3, SMALL);
             group.stopAll();
             for (String node : List.of("a", "b")) {

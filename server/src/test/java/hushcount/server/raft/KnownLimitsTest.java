@@ -52,22 +52,18 @@ class KnownLimitsTest {
 
     @Test
     @KnownBug(ids = "L16", shownBy = KEPT)
-    void theOriginalsOfBothMovedFoldersOfTwoLoseNothing() throws IOException {
-        try (var group = new TestGroup(Rig.ratis(root), "a", "b").startAll()) {
-            for (String node : group.members()) {
-                group.assertNothingLost();
-                group.stop(node);
-                group.backUp(node);
-                Files.move(group.disk(node), group.disk(node + "-original"));
-                group.putCopyBack(node);
-                group.start(node);
-            }
+    void theOriginalOfALoneMovedFolderLosesNothing() throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a").startAll()) {
+            group.assertNothingLost();
+            group.stopAll();
+            group.backUp("a");
+            Files.move(group.disk("a"), group.disk("original"));
+            group.putCopyBack("a");
+            group.startAll().node("a").host().adoptCopies();
             List<Long> acknowledged = writeAndStop(group);
 
-            for (String node : group.members()) {
-                group.wipe(node);
-                Files.move(group.disk(node + "-original"), group.disk(node));
-            }
+            group.wipe("a");
+            Files.move(group.disk("original"), group.disk("a"));
 
             assertHolds(group.startAll(), acknowledged);
         }

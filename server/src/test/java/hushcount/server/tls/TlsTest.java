@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcServer;
 import hushcount.rpc.TrustedCertificates;
@@ -109,7 +108,6 @@ class TlsTest {
 
     /** To such a node its own certificate has expired like its peer's. The peer here asks for none, so only the node judges. */
     @Test
-    @KnownBug(ids = "H25", shownBy = "a call from a node whose clock is years ahead")
     void aNodeWhoseClockIsPastAllCertificatesReachesItsPeers() throws IOException {
         Instant issued = Instant.now().minus(Duration.ofDays(3000));
         authority.issue(dir.resolve("ahead"), "n2", List.of(HOST), issued);
@@ -120,6 +118,25 @@ class TlsTest {
             assertThatCode(() -> echo(peer, WireProtocol.INGEST, HOST, ahead))
                     .as("a call from a node whose clock is years ahead")
                     .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aNodeWhoseClockIsPastAllCertificatesTakesCallersOnlyByItsPeersTime() throws IOException {
+        Instant issued = Instant.now().minus(Duration.ofDays(3000));
+        authority.issue(dir.resolve("ahead"), "n2", List.of(HOST), issued);
+        authority.issue(dir.resolve("peer"), "n3", List.of(HOST), issued);
+        TlsFiles ahead = new TlsFiles(dir.resolve("ahead"));
+        try (RpcServer called = new RpcServer(ANY_PORT, ahead.context())) {
+            called.register(1, CompletableFuture::completedFuture);
+            assertThatThrownBy(() -> echo(called, HOST, TlsFiles.load(dir.resolve("peer"))))
+                    .hasMessageContaining("RpcException");
+
+            ahead.fallBackOn(() -> issued);
+            echo(called, HOST, TlsFiles.load(dir.resolve("peer")));
+            assertThatThrownBy(() -> echo(called, HOST, TlsFiles.load(dir.resolve("n1"))))
+                    .as("from a node that is sure that the certificate has expired")
+                    .hasMessageContaining("RpcException");
         }
     }
 

@@ -5,6 +5,7 @@ import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
@@ -66,6 +67,7 @@ public final class ReadServer implements AutoCloseable {
         this.files = files;
         this.stores = stores;
         peers.register(PeerMethod.READ_COUNTS, bytes -> handle(ReadRequest.decode(bytes)));
+        DayOrigins.serve(peers, () -> stores.apply(DayOrigins.SHARD), bulk.threads());
         links = new ReadLinks(env, peers, views);
     }
 

@@ -1,0 +1,44 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Role;
+import hushcount.server.tls.Certificates;
+import hushcount.server.tls.OwnersProof;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option of the commands for which a token is not enough. */
+final class AuthorityKey {
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            description = "The cluster's ca.key, which stays on this machine (default: the one in --dir).")
+    @Nullable
+    Path key;
+
+    @Nullable
+    Path file(Connection connection) {
+        Path dir = connection.dir();
+        return key != null || dir == null
+                ? key
+                : new ClusterDirectory(dir).admin().resolve(Certificates.AUTHORITY_KEY);
+    }
+
+    /** Tells a cluster that waits for a restore that none will come. */
+    void claim(Connection connection) throws IOException {
+        Path file = file(connection);
+        if (file == null) {
+            throw Failure.misuse("this takes the cluster's admin/ca.key: give --dir or --key");
+        }
+        connection.api(Role.OPERATOR).admin(new AdminRequest.Claim(OwnersProof.make(Certificates.readKey(file))));
+        Path dir = connection.dir();
+        if (dir != null) {
+            new ClusterDirectory(dir).spendPermits();
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package hushcount.server.control;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
+import hushcount.server.identity.Genesis;
+import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Progress.Hold;
+import java.security.PublicKey;
+
+/**
+ * Creates the cluster. Without a {@link FoundingPermit} it may be the second one of these folders, so it passes two stages:
+ *
+ * <ol>
+ *   <li>{@link Hold#UNCLAIMED} ends with a restore, or with the word of the authority's owner that there is nothing to restore.
+ *   <li>{@link Hold#UNBEGUN} then ends with {@code begin} or {@code abandon-day}.
+ * </ol>
+ */
+public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authority) {
+    ControllerState create(long nowMillis) {
+        ControllerState created = Calendar.create(genesis, nowMillis);
+        return permit.isValid() ? created : inDoubt(created);
+    }
+
+    static ControllerState inDoubt(ControllerState created) {
+        return created.with(created.progress().with(Hold.UNCLAIMED).with(Hold.UNBEGUN));
+    }
+
+    /** Throws {@link Refusal} unless the request may be decided. */
+    void admit(AdminRequest request, Progress progress) {
+        if (!progress.holds(Hold.UNCLAIMED) || request instanceof AdminRequest.SetClock) {
+            return;
+        }
+        if (!(request instanceof AdminRequest.Claim(String proof))) {
+            throw new Refusal(409, Progress.UNCLAIMED_REASON + " `hushcount status` says what to do.");
+        }
+        if (!OwnersProof.holds(proof, authority)) {
+            throw new Refusal(403, "That key is not this cluster's admin/ca.key.");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package hushcount.server.control;
+
+import hushcount.formats.Json;
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import hushcount.server.store.FileIdentity;
+import hushcount.server.store.IdentifiedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows that a node's folder is the very one that {@code init} wrote, and has never been part of a cluster. A saved copy has
+ * the same bytes, but not the same {@link FileIdentity}.
+ */
+public final class FoundingPermit {
+    private static final FileFormat FORMAT = new FileFormat("HCFP", 1);
+
+    /** An original that lies unused for longer has probably been copied, and the copies have run. */
+    private static final Duration LIFE = Duration.ofDays(7);
+
+    /** @param identity null if copies are good too */
+    private record Content(@Nullable FileIdentity identity) {}
+
+    private final Path file;
+    private volatile boolean valid;
+
+    public FoundingPermit(NodeDirectory directory, Instant now) throws IOException {
+        file = directory.foundingPermit();
+        valid = Files.exists(file) && holdsAt(now);
+    }
+
+    public static void issue(NodeDirectory directory) throws IOException {
+        IdentifiedFile.write(directory.foundingPermit(), FORMAT, identity -> Json.write(new Content(identity)));
+    }
+
+    /** For test clusters, whose folders scripts hand out to other machines. */
+    public static void issueForCopiesToo(NodeDirectory directory) throws IOException {
+        AtomicFile.write(directory.foundingPermit(), FORMAT, Json.write(new Content(null)));
+    }
+
+    boolean isValid() {
+        return valid;
+    }
+
+    public void spend() throws IOException {
+        valid = false;
+        if (Files.exists(file)) {
+            // Emptied first, since a copy made of hard links has the same identity.
+            Directories.sync(Files.write(file, new byte[0]));
+            Files.delete(file);
+        }
+    }
+
+    private boolean holdsAt(Instant now) throws IOException {
+        try {
+            FileIdentity named =
+                    Json.read(AtomicFile.read(file, FORMAT), Content.class).identity();
+            return named == null
+                    || (named.equals(FileIdentity.of(file)) && named.birth().isAfter(now.minus(LIFE)));
+        } catch (DamagedFileException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package hushcount.server.control;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.View.Unreadable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FoundingTest {
+    private static final long NOW = PaperCluster.START.toEpochMilli();
+
+    private final PaperCluster cluster = new PaperCluster(1, 0);
+    private final Genesis genesis = Genesis.create(
+            cluster.state.topology().roster().nodes(),
+            Settings.DEFAULT,
+            cluster.state.topology().tokens(),
+            NOW);
+    private KeyPair authority;
+    private NodeDirectory original;
+    private NodeDirectory copy;
+
+    @BeforeEach
+    void init(@TempDir Path root) throws IOException, GeneralSecurityException {
+        authority = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        original = new NodeDirectory(Files.createDirectory(root.resolve("original")));
+        copy = new NodeDirectory(Files.createDirectory(root.resolve("copy")));
+        FoundingPermit.issue(original);
+    }
+
+    @Test
+    void theOriginalFolderBeginsUnaskedButOnlyOnce() throws IOException {
+        Files.createLink(copy.foundingPermit(), original.foundingPermit());
+        Founding first = from(original);
+        assertThat(first.create(NOW).progress().halted()).isFalse();
+
+        first.permit().spend();
+        assertThat(List.of(first, from(original), from(copy)))
+                .allMatch(again -> again.create(NOW).progress().halted());
+    }
+
+    @Test
+    void anOriginalThatLayUnusedForOverAWeekWaits() throws IOException {
+        assertThat(new FoundingPermit(original, Instant.now().plus(Duration.ofDays(8))).isValid())
+                .isFalse();
+    }
+
+    @Test
+    void aCopyPlansNoDayAndCallsNoMinuteUnpublished() throws IOException {
+        startFromCopy();
+        cluster.freeze(NOW);
+        assertThat(cluster.state.schedule().days()).isEmpty();
+        assertThat(cluster.state.view().standing(Minutes.of(NOW) - 1)).isEqualTo(Unreadable.UNKNOWN);
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).withheld().remedy())
+                .contains("admin restore", "--first-start");
+    }
+
+    @Test
+    void aFirstTokenGivesACopyNoOrderWithoutTheAuthoritysKey() throws IOException, GeneralSecurityException {
+        Founding founding = startFromCopy();
+        String strangers = OwnersProof.make(
+                KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate());
+        for (AdminRequest order : List.of(
+                new AdminRequest.Begin(),
+                new AdminRequest.AbandonDay(LocalDate.ofEpochDay(Minutes.day(Minutes.of(NOW)))),
+                new AdminRequest.CreateToken(Token.of("mine", Role.OPERATOR, "mine")),
+                new AdminRequest.ApplyConfig(Settings.DEFAULT),
+                new AdminRequest.Claim("no proof"),
+                new AdminRequest.Claim(strangers))) {
+            assertThatThrownBy(() -> order(founding, order)).hasMessageMatching(".*(restored|ca.key).*");
+        }
+
+        order(founding, new AdminRequest.Claim(OwnersProof.make(authority.getPrivate())));
+        assertThat(cluster.state.progress().halted()).isTrue();
+        order(founding, new AdminRequest.Begin());
+        assertThat(cluster.state.progress().halted()).isFalse();
+    }
+
+    @Test
+    void emptiedDisksWhoseWitnessesRememberNeedOnlyTheAbandonment() throws IOException {
+        startFromCopy();
+        assertThat(Calendar.noticeRollback(cluster.state, Minutes.of(NOW), 0)
+                        .orElseThrow()
+                        .progress()
+                        .holds())
+                .isEmpty();
+    }
+
+    private Founding startFromCopy() throws IOException {
+        Files.copy(original.foundingPermit(), copy.foundingPermit(), COPY_ATTRIBUTES);
+        Founding founding = from(copy);
+        cluster.state = founding.create(NOW);
+        return founding;
+    }
+
+    private void order(Founding founding, AdminRequest request) {
+        founding.admit(request, cluster.state.progress());
+        cluster.order(request);
+    }
+
+    private Founding from(NodeDirectory folder) throws IOException {
+        return new Founding(genesis, new FoundingPermit(folder, Instant.now()), authority.getPublic());
+    }
+}
