@@ -44,3 +44,15 @@ The rest follow renamed methods or the format's number, or only add checks.
 | `published-minutes-are-called-abandoned` (A20) | The stream may give an error. | Agreed, but looser than need be: any error passes, where A20 promises 503. |
 | `status-hides-the-node-left-on-1.0.0` (O12) | Publishes a minute before the upgrade. | The same verdict, but the original was not wrong: it met a new halt, which N1 names as a cost. O12 does not mention the change. |
 | `old-folders-wait` (N6), `two-clocks-leap-ahead` (L28) | No original of that name. | Not compared. Each checks only the part that its bug's file calls fixed. |
+
+## Founding, clocks and witnesses
+
+| Test | Change | Why |
+|---|---|---|
+| `RosterOffersTest.aFounderThatNobodyReachesDoesNotFoundAgain` (L13) | Replaced by `NewDiskIT.aFirstNodeWithANewFolderTakesNoEventsWhileNobodyReachesIt`. | It forbade a controller, which a true first start needs to take its order. The new one forbids events and answers, on real nodes. |
+| The simulation's reads | If no value was read before a disaster, all releases are read first. | Seed 178 lost every disk before its first read, so it checked no value and failed for that. It broke no promise. |
+| `TotalLossIT` | Waits for the hold, not for a settled cluster, and a backup before the restore must fail. | A cluster that is created again no longer counts at once. |
+| `ControllerBackupTest.aFirstStartWithinAWeekNeedsNoOrder` | Replaced by `FoundingTest.theOriginalFolderBeginsUnaskedButOnlyOnce`. | That week was N6. |
+| `WithholdingIT`, a damaged witness, and `WitnessTest.aHardLinkKeepsNoOldWitness` | The node starts and abstains, where it had to refuse. | H23. The rollback must still be seen. |
+| `KnownLimitsTest.theOriginalsOfBothMovedFoldersOfTwoLoseNothing` (L16) | Replaced by the case of two in `CopiedFolderTest.theOriginalsOfMovedFoldersCountAsCopies`. | It wanted a leader with entries that no disk has. The group must stop. The known bug is now that of a group of one. |
+| `WithholdingIT.countsFromUnderAnotherSecretAreNeverServed` | Gives `begin --first-start` to make the cluster again. | It no longer counts otherwise. |

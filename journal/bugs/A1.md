@@ -10,8 +10,9 @@ new start then passed for published, and the counters gave zero plus noise.
 **Fix.** Each `Day` has its own first minute, which reads, the stream, the caps' planner and backups use. Days of older formats get it from the
 schedule or the origin.
 
-**Left.** A cluster of 2.0.0 that restored and then abandoned that day has lost the true first minute, and the upgrade cannot find it again.
+A cluster of 2.0.0 that restored and then abandoned that day has neither. But each counter's archive records the origin that it was counted in, so the controller's leader
+asks for it, for every day before the present origin (`FirstMinutes`). Until an archive has answered, in the first seconds after the upgrade, such a day reads as it did under 2.0.0.
 
 **Cost.** None.
 
-**Tests.** `ClosedDayTest`: `theMinutesBeforeASuccessorBeganStayUnpublishedThroughEveryRestore`, and one for a plan of format 2.
+**Tests.** `ClosedDayTest`: `theMinutesBeforeASuccessorBeganStayUnpublishedThroughEveryRestore`, and one for a plan of format 2. `FirstMinutesTest`.

@@ -8,7 +8,10 @@
 
 **Fix.** After a rollback, the gaps of days that had ended give 503 until counting resumes, which leaves the time for a restore.
 
-**Left.** A restore after counting has resumed, or into a cluster that lost its witnesses too, still turns such markers into releases.
+A cluster that was created again gives 503 for all that it lacks, until it has been restored and told to go on ([N6](N6.md)).
+
+**Left.** A restore after counting has resumed still turns such markers into releases. The cluster cannot know whether a backup exists. Refusing the late restore
+would lose the days for good. Giving 503 until an operator says that none will come would mend it, and would stop every stream that crosses the gap until then. That was not built.
 
 **Cost.** Without a backup, a reader of those days waits until then.
 

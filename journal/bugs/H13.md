@@ -6,6 +6,9 @@ Found by a model that tested replication and had not written it.
 
 **Cause and fix.** Those of [L13](L13.md): the controller's leader now offers its roster to silent nodes, four at a time.
 
-**Left as it is.** A node with a sound but old `roster`, all of whose nodes are gone, takes no offer, because it cannot tell a new node from a removed one. Deleting the file mends it.
+A node with a sound but old `roster` took no offer at first, because it could not tell a new node from a removed one. The roster now lists the removed ids, and
+an offer is judged by its caller's certificate. A caller that was added and removed since is trusted as far as the old roster's own members are.
 
-**Test.** `RosterOffersTest.theLeaderFindsANodeWhoseFirstPeersAreGone`.
+**Cost.** A roster that an earlier release saved has no such list, so its node takes no offer until it has had one of 3.0.0.
+
+**Tests.** `RosterOffersTest`, and `NewDiskIT.anOldFolderFindsTheClusterAfterAllItsPeersWereReplaced`.

@@ -8,8 +8,9 @@
 
 **Fix.** A node checks a peer's certificate at that certificate's start, if its own clock is earlier (`PeerTrust`). Every other check is the JDK's, as before.
 
-**What is left.** A clock that is past the certificates' end still cuts its node off. Excusing that would let expired certificates in.
+A node whose clock is past its own certificate's end calls its peers as of that certificate's start. They refuse it if it has really expired. Otherwise they tell it the time, and it checks
+its callers by that. Excusing callers outright would have let expired certificates in.
 
-**Cost.** A certificate that the authority's key signed for a future date works at once. The commands sign none.
+**Cost.** A certificate that the authority's key signed for a future date works at once. The commands sign none. A node whose own certificate has expired would call an impostor at a peer's address who has an expired key of the same years.
 
-**Test.** `TlsTest.aNodeWhoseClockIsYearsSlowTakesItsPeersButNoExpiredCertificate`.
+**Tests.** Three in `TlsTest` on a node's clock, and `WrongClockIT.nodesThatRestartFarAheadJoinAndKeepTheTimeOfTheOneThatRan`.

@@ -11,10 +11,9 @@ called it all the time, and it turned them away as strangers.
 **Fix.** The controller's members offer their roster: each of them to a lone founder once a heartbeat, and the leader to silent nodes. A node takes an offer only while it knows no
 roster but the first, so a removed node cannot feed one to a member. A lone founder without a `roster` listens for five seconds before it founds.
 
-**What cannot be fixed from inside.** If no other node reaches it in those seconds, its folder and all that it hears are those of a new cluster. It then
-founds. At the first offer it stops for good and says what happened, since its logs have the real ones' names and terms. A mark that `init` writes for the first start would
-be in the kept copy too, and a time limit would break the runbook for a total loss.
+If no other node reaches it in those seconds it founds, but a copy or a used folder has no permit ([N6](N6.md)). That cluster takes no events, plans no day and answers no read.
+At the first offer the node stops and says what happened, since its logs have the real ones' names and terms. A plain mark from `init` would not have done, as the kept copy has it too.
 
-**Cost.** The first start of a one-node cluster takes five seconds longer.
+**Cost.** The first start of a one-node cluster takes five seconds longer. A founder that was out of reach must be installed once more.
 
-**Tests.** `RosterOffersTest` and `NewDiskIT`.
+**Tests.** `RosterOffersTest`, `FoundingTest` and `NewDiskIT`.

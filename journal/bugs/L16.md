@@ -29,6 +29,10 @@ The fault checker had copied all nodes' `data` at once, to volumes and back, to 
 A model that tried to break this fix, and had not written it, moved folders one at a time and then started the originals. They keep their identity, so they counted as intact, and 200 of 500 events were published.
 
 Files that begin to vouch for a replica now take a higher number than any that it had, and have the other members record it in their marks before its gate opens. A replica whose number is lower than another knows counts as a copy.
-The last original to be left knows of the others' successors, but nobody present knows of its own. So a group of three or five stops, and a group of one or two cannot tell. Nor can folders that were all copied at once.
+The last original to be left knows of the others' successors, but nobody present knows of its own. So a group of three or five stops. A group of two would go on from that last one, so it now waits if both have restarted and one is retired. That also stops a pair
+in which only one original came back, until it is emptied or declared moved.
+
+A group of one cannot tell, nor can folders that were all copied at once. Copying runs none of this program, and what the copies do later is written to the copies. So the originals hold exactly what a
+stopped cluster holds, which must go on.
 
 **Test.** `CopiedFolderTest.theOriginalsOfMovedFoldersCountAsCopies`.

@@ -8,10 +8,17 @@
 (`LeapGuard`), and `status` names it. So a time server that misleads some running nodes costs nothing. If the ledger's time did get ahead, and the clocks are then set right, events get
 `retry` in place of `late`, and `status` says why no minute ends.
 
-**What is left.** Two nodes that *start* with the same wrong time look exactly like one slow clock, which must cost nothing. So do clocks that creep ahead, and a leap of all clocks looks like a suspended machine.
-Minutes that closed then stay closed, since they are published. Events that are older than the lateness when the true time has caught up are `late` then.
-The guard also lets go for good once the node that did not leap is silent for 5 s, as in a pause (the known bug `ClockLeapTest.aLeapStaysLeftOutWhenTheSteadyNodePauses`).
+Once a peer has contradicted the leap, its silence no longer ends that, so a pause costs nothing. Each node also says whether its time has run on since a group agreed on it.
+Nodes that have just started cannot outvote such a one with a time that is over 10 s ahead, and they wait up to 5 s for its first answer.
 
-**Cost.** If all clocks were slow, the time stays slow until the last is set right, or its node stops. A leap of all clocks is followed a second or two later.
+Erasing needs more than a majority (`ExpiryGuard`). No day expires while one of the controller's clocks is over an hour behind, nor for six hours after a gap of over two days.
+A leader that takes over does not know of the gap, but makes up for the expiry only after six hours of its own, or at a midnight.
 
-**Tests.** `ClockLeapTest`, and `ProposerTest.noEventIsRefusedByATimeThatIsInDoubt`.
+**What cannot be fixed.** Take three nodes that all start, with clocks at T + d, T + d and T. If the true time is T + d, one clock is slow, which must cost nothing. If it is T, two are ahead. The nodes read the same in both cases,
+since an outage may be of any length. Likewise two clocks that creep ahead read as one that creeps behind, and a leap of all as a suspended machine. Minutes that closed then stay closed, since they are published.
+If all clocks stay ahead, days expire in the end, as they must after a real outage. The known bug is `ClockLeapTest.twoOfThreeNodesThatAllStartWithClocksAheadMoveNoTime`.
+
+**Cost.** If all clocks were slow, the time stays slow until the last is set right, or is replaced, or the others restart without it. A leap of all clocks is followed a second or two later.
+A group that restarts without one node has no time for 5 s. Erasure can be late, as above.
+
+**Tests.** `ClockLeapTest`, `ExpiryGuardTest`, `WrongClockIT`, and `ProposerTest.noEventIsRefusedByATimeThatIsInDoubt`.

@@ -7,13 +7,16 @@ run that day, the budget was spent twice. The new tests showed the plan being ma
 
 **Cause.** Unused folders are the same whether or not copies of them have run.
 
-**Fix, in part.** Only the time differs, so `init` now records when it ran. A cluster that is created over a week later is halted and plans no day, until `admin begin`
-or `abandon-day`. A restore that shows the lost cluster running that day rules out `begin`. The first plan then has the restored settings.
+**First attempt.** A cluster waited if `init` had run over a week before. A younger one counted at once, and revoked tokens worked at any age.
 
-**Left.** Within the week nothing inside the cluster can tell a loss from a first start, which must need no order. The first operator token works until the
-restore, even if it was revoked, so the runbook still closes the ports.
+**Fix.** `init` writes a permit into each folder, which records its own inode and birth time, and is deleted once the cluster exists. So only the original founds
+a cluster unasked, and once: that is `up`. Any other start plans no day and gives 503 for every token, until a restore or a signature by `ca.key`
+(`begin --first-start`, `abandon-day --no-backup`). `begin` and `abandon-day` are refused before that, so the runbook's order is enforced. A restore that shows the lost cluster running that day rules out `begin`.
 
-**Cost.** A late first start needs one command.
+**What rests on the operator.** A copy's first start and its second read the same bytes, so only a person can say which it is. The same goes for a day that the lost cluster began after its last backup,
+and a token that it revoked since. Test clusters on other hosts than loopback take copied permits, since scripts hand their folders out.
 
-**Tests.** `ControllerBackupTest`: `aClusterFromOldFoldersPlansNothingUntilItIsToldToBegin` and the two after it;
-`TotalLossIT.aClusterFromOldFoldersTakesNoEventsUntilItIsRestoredAndToldToBegin`.
+**Cost.** A first start on other machines needs one more command.
+
+**Tests.** `FoundingTest`, `ControllerBackupTest.aClusterThatIsLostInItsFirstWeekDoesNotSpendThatDayTwice`, and `TotalLossIT`. The second showed that repeating a restore
+changed the list of unrecorded days, which is mended too.
