@@ -66,6 +66,11 @@ final class Capacity {
         return !memory().full();
     }
 
+    /** How much more the listeners can take before the system may kill the node. */
+    long survivableBytes() {
+        return Math.min(mostListenerBytes, shares.machine()) + shares.lastResort() - listenerBytes.getAsLong();
+    }
+
     boolean needsShortLogs() {
         return disk.roomBytes() < DISK_PER_IMAGE * largestImageBytes;
     }

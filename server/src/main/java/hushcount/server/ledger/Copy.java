@@ -179,6 +179,9 @@ final class Copy implements FeedServer.Source {
     }
 
     private @Nullable String trouble(ReplicaStatus status, boolean memoryHasRoom) {
+        if (machine.lacksDisk() && status.role() == Role.GATED) {
+            return "this node's disk lacks the room for the shard's snapshot; free some";
+        }
         if (!status.problem().isEmpty()) {
             return status.problem();
         }

@@ -39,8 +39,16 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         /** Without the lock. */
         void mayLead();
 
-        /** Without the lock. Whether a load of about that size may begin. */
+        /** Without the lock. Whether a load of about that size may begin. Its room is kept until it has ended. */
         boolean admitsLoad(int shard, long bytes);
+
+        void loadEnded(int shard);
+
+        /** Without the lock. The same for a snapshot from another node, and the disk. */
+        boolean admitsCopy(int shard, long bytes, long replacedBytes);
+
+        /** Without the lock. */
+        void copyEnded(int shard);
 
         /** The standing shows a new seal, whose sum a release waits for. */
         void sealed();
@@ -80,6 +88,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private volatile long fenceFloor;
     private volatile boolean storesOnly;
     private volatile long putOffBytes;
+    private volatile boolean lacksDisk;
     private volatile SplitCopier.Phase splitPhase = SplitCopier.Phase.IDLE;
 
     /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
@@ -230,11 +239,12 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     @Override
     public void restore(Path snapshot) throws IOException {
         try (var _ = takeTurn()) {
-            close();
+            dropState();
             Ledger restored = load(snapshot);
             ledger = restored;
             outbox.restart(restored.end(), snapshot);
             publish(restored);
+            surroundings.loadEnded(shard);
         }
     }
 
@@ -269,16 +279,13 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         putOffBytes = bytes;
     }
 
-    /** A seed is not held back, since its state is mostly in memory already. */
     @Override
     public boolean mayLoad(Optional<Path> snapshot) throws IOException {
-        Path image = snapshot.map(directory -> directory.resolve(IMAGE_FILE)).orElse(null);
-        if (image != null && !Files.exists(image)) {
-            return true;
-        }
-        long bytes = image == null ? 1 : Files.size(image) - archivedBytesBeside(image);
-        if (!surroundings.admitsLoad(shard, bytes - listenerBytes)) {
-            putOffLoad(bytes);
+        // If the file is missing, the restore finds the damage.
+        Optional<Path> file = snapshot.map(LedgerMachine::stateFile).filter(Files::exists);
+        long bytes = file.isPresent() ? Files.size(file.get()) - archivedBytesBeside(file.get()) : 0;
+        if (putOffBytes == 0 && !surroundings.admitsLoad(shard, bytes - listenerBytes)) {
+            putOffLoad(Math.max(1, bytes));
         }
         return putOffBytes == 0;
     }
@@ -288,6 +295,22 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         return Files.exists(file)
                 ? ByteBuffer.wrap(AtomicFile.read(file, ARCHIVED_FORMAT)).getLong()
                 : 0;
+    }
+
+    @Override
+    public boolean mayCopy(long bytes, long replacedBytes) {
+        lacksDisk = !surroundings.admitsCopy(shard, bytes, replacedBytes);
+        return !lacksDisk;
+    }
+
+    @Override
+    public void copyEnded() {
+        surroundings.copyEnded(shard);
+    }
+
+    /** Whether the last snapshot that was offered did not fit on the disk. */
+    boolean lacksDisk() {
+        return lacksDisk;
     }
 
     @Override
@@ -309,6 +332,14 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     /** Frees the state and deletes the outbox. */
     @Override
     public void close() throws IOException {
+        try {
+            dropState();
+        } finally {
+            surroundings.loadEnded(shard);
+        }
+    }
+
+    private void dropState() throws IOException {
         try (var _ = takeTurn()) {
             standing = null;
             listenerBytes = 0;
@@ -347,12 +378,14 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     }
 
     private Ledger load(Path snapshot) throws IOException {
+        Path file = stateFile(snapshot);
+        Optional<Ledger> inMemory = file.endsWith(Seed.FILE) ? surroundings.claimFirstState(shard) : Optional.empty();
+        return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, file);
+    }
+
+    private static Path stateFile(Path snapshot) {
         Path seed = snapshot.resolve(Seed.FILE);
-        if (!Files.exists(seed)) {
-            return LedgerFile.read(genesis, scratch, snapshot.resolve(IMAGE_FILE));
-        }
-        Optional<Ledger> inMemory = surroundings.claimFirstState(shard);
-        return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, seed);
+        return Files.exists(seed) ? seed : snapshot.resolve(IMAGE_FILE);
     }
 
     private void write(Image image, Path snapshot) throws IOException {

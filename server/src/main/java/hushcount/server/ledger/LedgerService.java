@@ -49,6 +49,7 @@ public final class LedgerService implements AutoCloseable {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
     private final LoadGuard loads;
+    private final SnapshotRoom snapshots;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
@@ -87,7 +88,8 @@ public final class LedgerService implements AutoCloseable {
                         .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
-        loads = new LoadGuard(peers.self(), capacity::memory);
+        loads = new LoadGuard(peers.self(), capacity::memory, capacity::survivableBytes);
+        snapshots = new SnapshotRoom(disk);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
         replicas = new LedgerReplicas(
                 env,
@@ -128,7 +130,7 @@ public final class LedgerService implements AutoCloseable {
     }
 
     public NodeMemory memory() {
-        return capacity.memory();
+        return loads.memory();
     }
 
     /** The node's counters need memory too, and only refusing events stops them from growing. */
@@ -245,7 +247,22 @@ public final class LedgerService implements AutoCloseable {
 
         @Override
         public boolean admitsLoad(int shard, long bytes) {
-            return loads.admits(shard, bytes);
+            return splits.hasFirstState(shard) || loads.admits(shard, bytes);
+        }
+
+        @Override
+        public void loadEnded(int shard) {
+            loads.release(shard);
+        }
+
+        @Override
+        public boolean admitsCopy(int shard, long bytes, long replacedBytes) {
+            return snapshots.admits(shard, bytes, replacedBytes);
+        }
+
+        @Override
+        public void copyEnded(int shard) {
+            snapshots.release(shard);
         }
 
         @Override

@@ -58,6 +58,10 @@ final class Splits implements AutoCloseable {
         Optional.ofNullable(firstStates.put(child, state)).ifPresent(Ledger::close);
     }
 
+    boolean hasFirstState(int child) {
+        return firstStates.containsKey(child);
+    }
+
     Optional<Ledger> claimFirstState(int child) {
         return Optional.ofNullable(firstStates.remove(child));
     }

@@ -40,7 +40,7 @@ final class RatisReplica implements Replica {
         this.parts = parts;
         this.metrics = metrics;
         this.fetcher = new SnapshotFetcher(
-                copier, parts.link().groupId(), parts.files().incoming());
+                copier, parts.link().groupId(), parts.files(), machine);
         this.supervisor = new Supervisor(parts, machine, view, new SnapshotIntake(parts, fetcher), metrics);
         GroupLink link = parts.link();
         this.voters =

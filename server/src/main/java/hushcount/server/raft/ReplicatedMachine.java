@@ -45,6 +45,16 @@ public interface ReplicatedMachine {
         return true;
     }
 
+    /**
+     * Asked on any thread before another node's snapshot is copied, which will replace that much of the replica's files. While
+     * it is false, the copy does not begin. Otherwise {@link #copyEnded} follows.
+     */
+    default boolean mayCopy(long bytes, long replacedBytes) {
+        return true;
+    }
+
+    default void copyEnded() {}
+
     /** Frees all state. */
     default void unload() throws IOException {
         reset();

@@ -1,8 +1,8 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,24 +16,29 @@ final class SnapshotFetcher {
 
     private record Offered(String node, long index) {}
 
+    private record Refused(Offered offer, long bytes) {}
+
     private final FileCopier copier;
     private final long groupId;
-    private final Path target;
+    private final ReplicaFiles files;
+    private final ReplicatedMachine machine;
     private final AtomicReference<@Nullable Offered> offered = new AtomicReference<>();
     private @Nullable Thread copying;
     private volatile boolean arrived;
+    private volatile @Nullable Refused refused;
 
-    SnapshotFetcher(FileCopier copier, long groupId, Path target) {
+    SnapshotFetcher(FileCopier copier, long groupId, ReplicaFiles files, ReplicatedMachine machine) {
         this.copier = copier;
         this.groupId = groupId;
-        this.target = target;
+        this.files = files;
+        this.machine = machine;
     }
 
     void offer(String node, long index) {
         offered.set(new Offered(node, index));
     }
 
-    /** Starts a copy if one would help. Returns true, once, when a checked snapshot lies in the target directory. */
+    /** Starts a copy if one would help. Returns true, once, when a checked snapshot lies in the incoming directory. */
     boolean poll(long coveredIndex) {
         if (copying != null) {
             if (copying.isAlive()) {
@@ -48,7 +53,7 @@ final class SnapshotFetcher {
             copying = Thread.ofPlatform()
                     .daemon()
                     .name("raft-" + groupId + "-fetch")
-                    .start(() -> fetch(offer.node()));
+                    .start(() -> fetch(offer));
         }
         return false;
     }
@@ -61,12 +66,25 @@ final class SnapshotFetcher {
         }
     }
 
-    private void fetch(String node) {
+    private void fetch(Offered offer) {
         try {
-            copier.fetch(node, KIND, Long.toString(groupId), target);
-            arrived = true;
+            Directories.deleteTree(files.incoming());
+            long heldBytes = Directories.filesUnder(files.directory()).stream()
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+            // A lender that is asked again reads its whole snapshot, in case it has rotted.
+            Refused last = refused;
+            if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
+                copier.fetch(offer.node(), KIND, Long.toString(groupId), files.incoming(), bytes -> {
+                    refused = machine.mayCopy(bytes, heldBytes) ? null : new Refused(offer, bytes);
+                    return refused == null;
+                });
+                arrived = true;
+            }
         } catch (IOException e) {
-            LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, node, e.toString());
+            LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, offer.node(), e.toString());
+        } finally {
+            machine.copyEnded();
         }
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.store;
 
+import java.util.ArrayList;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
@@ -48,6 +49,8 @@ public final class FileCopier implements AutoCloseable {
         }
     }
 
+    private record Listed(Path file, long size) {}
+
     /** One per node. */
     public FileCopier(Environment env, Peers peers) {
         this.peers = peers;
@@ -67,22 +70,26 @@ public final class FileCopier implements AutoCloseable {
         fetch(node, kind, name, target, _ -> true);
     }
 
-    /** The same, but it fails before any file whose size does not fit. */
+    /** The same, but it fails at once if the sum of their sizes does not fit. */
     public void fetch(String node, String kind, String name, Path target, LongPredicate fits) throws IOException {
         Directories.deleteTree(target);
         var listing = new ByteReader(
                 call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));
         long loan = listing.readLong();
         try {
+            List<Listed> files = new ArrayList<>();
+            while (listing.hasRemaining()) {
+                files.add(new Listed(inside(target, listing.readString()), listing.readVarlong()));
+            }
+            long bytes = files.stream().mapToLong(Listed::size).sum();
+            if (!fits.test(bytes)) {
+                throw new IOException("the disk has no room for the " + bytes + " bytes of " + name);
+            }
             Directories.create(target);
             Map<Path, Integer> checksums = new HashMap<>();
-            for (int number = 0; listing.hasRemaining(); number++) {
-                Path file = inside(target, listing.readString());
-                long size = listing.readVarlong();
-                if (!fits.test(size)) {
-                    throw new IOException("the disk has no room for the " + size + " bytes of " + name);
-                }
-                checksums.put(file, copy(node, loan, number, file, size));
+            for (int number = 0; number < files.size(); number++) {
+                Listed listed = files.get(number);
+                checksums.put(listed.file(), copy(node, loan, number, listed.file(), listed.size()));
             }
             if (Manifest.isSealed(target)) {
                 Manifest.verify(target, checksums);

@@ -31,4 +31,9 @@ public record MemoryShares(long machine) {
     public long wholeNode() {
         return machine / 8 * 7;
     }
+
+    /** How far a load that its shard cannot do without may go beyond {@link #wholeNode}. */
+    public long lastResort() {
+        return machine / 16;
+    }
 }

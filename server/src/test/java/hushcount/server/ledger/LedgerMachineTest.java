@@ -300,6 +300,17 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     }
 
     @Override
+    public void loadEnded(int shard) {}
+
+    @Override
+    public boolean admitsCopy(int shard, long bytes, long replacedBytes) {
+        return true;
+    }
+
+    @Override
+    public void copyEnded(int shard) {}
+
+    @Override
     public void chunkAdded() {}
 
     @Override

@@ -1,11 +1,11 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.DiskGuard;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 class SnapshotReserveTest {
     @Test
     @Lengthy
-    @KnownBug(ids = "S7", shownBy = "a snapshot copied into the reserve", byChance = true)
     void aNodeWithinItsReserveCopiesNoSnapshot(@TempDir Path root) throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a", "b", "c"))) {
             ledgers.send(1, new Event(1, 1, Minutes.startMillis(NOON), "x"));
@@ -33,12 +32,35 @@ class SnapshotReserveTest {
 
             ledgers.freeBytes = 0;
             ledgers.start("c");
-            until(() -> isReady(ledgers));
+            until(() -> isReady(ledgers)
+                    || ledgers.copy("c", 1)
+                            .filter(copy -> String.valueOf(copy.trouble()).contains("lacks the room"))
+                            .isPresent());
 
             assertThat(has(ledgers, "c", "\\.label"))
                     .as("a snapshot copied into the reserve")
                     .isFalse();
+
+            ledgers.freeBytes = Long.MAX_VALUE;
+            until(() -> isReady(ledgers));
         }
+    }
+
+    @Test
+    void twoSnapshotsDoNotCountOnTheSameRoom() {
+        var room = new SnapshotRoom(new DiskGuard(() -> 1000, 700));
+        assertThat(room.admits(1, 200, 0)).isTrue();
+        assertThat(room.admits(2, 200, 0)).isFalse();
+        room.release(1);
+        assertThat(room.admits(2, 200, 0)).isTrue();
+    }
+
+    @Test
+    void onlyASnapshotThatFreesAsMuchAsItTakesMayBorrowFromTheReserve() {
+        var room = new SnapshotRoom(new DiskGuard(() -> 500, 700));
+        assertThat(room.admits(1, 200, 199)).isFalse();
+        assertThat(room.admits(1, 200, 200)).isTrue();
+        assertThat(room.admits(1, 490, 2000)).isFalse();
     }
 
     private static boolean isReady(BareLedgers ledgers) {
