@@ -144,7 +144,7 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     private CompletableFuture<byte[]> send(Method method, String node, byte[] request) {
         return switch (method) {
             case APPEND -> peers.call(Peers.Lane.REPLICATION, node, method.number, request, tuning.patience());
-            case VOTE -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.voteTimeout());
+            case VOTE -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.patience());
             default -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.electionTimeout());
         };
     }

@@ -18,12 +18,14 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** Passes other replicas' requests through the gate to Ratis. Its methods may block. */
 final class Inbox {
     private final RaftServer.Division division;
     private final ReplicaParts parts;
     private final Health health;
+    private final ElectionTimeouts timeouts;
     private final Supplier<TermIndex> last;
     /** Ratis cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
@@ -31,7 +33,17 @@ final class Inbox {
     /** After a restart, the floor's term does this job. */
     private long borrowedVoteTerm;
 
-    Inbox(RaftServer.Division division, ReplicaParts parts, Health health, Supplier<TermIndex> last) {
+    private @Nullable Grant lastGrant;
+
+    private record Grant(String candidate, long term, RequestVoteReplyProto reply) {}
+
+    Inbox(
+            RaftServer.Division division,
+            ReplicaParts parts,
+            Health health,
+            ElectionTimeouts timeouts,
+            Supplier<TermIndex> last) {
+        this.timeouts = timeouts;
         this.last = last;
         this.division = division;
         this.parts = parts;
@@ -68,7 +80,31 @@ final class Inbox {
         return division.getRaftServer().appendEntriesAsync(request);
     }
 
+    /** A candidate that asks for a vote to be {@linkplain Canvass confirmed} does not wait for the disk again. */
     synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        if (request.getPreVote()) {
+            return answer(request);
+        }
+        String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
+        if (lastGrant != null
+                && lastGrant.candidate().equals(candidate)
+                && lastGrant.term() == request.getCandidateTerm()
+                && lastGrant.term() == division.getInfo().getCurrentTerm()) {
+            return lastGrant.reply();
+        }
+        timeouts.votingBegins();
+        try {
+            var reply = answer(request);
+            if (reply.getServerReply().getSuccess()) {
+                lastGrant = new Grant(candidate, request.getCandidateTerm(), reply);
+            }
+            return reply;
+        } finally {
+            timeouts.votingEnds();
+        }
+    }
+
+    private RequestVoteReplyProto answer(RequestVoteRequestProto request) throws IOException {
         if (!parts.gate()
                         .admitsCandidate(
                                 request.getPreVote(),

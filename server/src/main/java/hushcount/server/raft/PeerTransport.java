@@ -1,11 +1,14 @@
 package hushcount.server.raft;
 
+import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongConsumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -38,8 +41,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private final ReplicaParts parts;
     private final Health health;
     private final MemberChange change;
-    private long askedTerm;
-    private long askedNanos;
+    private final LongConsumer voteTookSince;
+    private @Nullable Canvass canvass;
 
     /** Ratis makes this by name. */
     static final class Type implements RpcType {
@@ -54,7 +57,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    PeerTransport(ReplicaParts parts, Health health, MemberChange change) {
+    PeerTransport(ReplicaParts parts, Health health, MemberChange change, LongConsumer voteTookSince) {
+        this.voteTookSince = voteTookSince;
         this.change = change;
         this.parts = parts;
         this.health = health;
@@ -77,16 +81,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
                                 TermIndex.valueOf(request.getCandidateLastEntry()))) {
             throw new IOException("the restart gate keeps this replica from standing");
         }
-        if (!request.getPreVote()) {
-            parts.files().log().syncNames();
-        }
-        long sinceNanos = request.getPreVote() ? System.nanoTime() : firstAsked(request.getCandidateTerm());
-        var reply = call(GroupLink.Method.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
-        // The gate of a voter that has restarted waits this long, even if this process was paused.
-        if (System.nanoTime() - sinceNanos
-                >= parts.link().tuning().voteTimeout().toNanos()) {
-            throw new IOException("the vote came too late");
-        }
+        var reply = request.getPreVote() ? await(ask(request)) : seekVote(request);
         // Ratis would shut a removed member down, which is the caller's decision, and would discard an empty voter's
         // vote, which the gate has made safe and a seeded group needs.
         return reply.toBuilder().clearShouldShutdown().clearLastEntry().build();
@@ -95,11 +90,11 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return call(
+        return await(send(
                 GroupLink.Method.TAKE_OVER,
                 request.getServerRequest(),
                 request,
-                StartLeaderElectionReplyProto.parser());
+                StartLeaderElectionReplyProto.parser()));
     }
 
     @Override
@@ -146,21 +141,65 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public void close() {}
 
-    private synchronized long firstAsked(long term) {
-        if (term > askedTerm) {
-            askedTerm = term;
-            askedNanos = System.nanoTime();
+    private RequestVoteReplyProto seekVote(RequestVoteRequestProto request) throws IOException {
+        long startNanos = System.nanoTime();
+        try {
+            parts.files().log().syncNames();
+        } finally {
+            voteTookSince.accept(startNanos);
         }
-        return askedNanos;
+        Canvass votes = canvassOf(request.getCandidateTerm());
+        var reply = awaitVote(request, startNanos);
+        if (reply.getServerReply().getSuccess()) {
+            for (String voter : votes.grantedBy(voterOf(request.getServerRequest()))) {
+                var again = request.toBuilder()
+                        .setServerRequest(parts.link().route(parts.link().self(), voter))
+                        .build();
+                if (!awaitVote(again, startNanos).getServerReply().getSuccess()) {
+                    throw new IOException("the vote came too late");
+                }
+            }
+        }
+        return reply;
     }
 
-    private <T> T call(GroupLink.Method method, RaftRpcRequestProto route, MessageLite request, Parser<T> parser)
+    /** An answer is timed even if it comes after its round. */
+    private RequestVoteReplyProto awaitVote(RequestVoteRequestProto request, long startNanos) throws IOException {
+        var answer = ask(request);
+        var _ = answer.thenRun(() -> voteTookSince.accept(startNanos));
+        return await(answer);
+    }
+
+    private synchronized Canvass canvassOf(long term) throws IOException {
+        if (canvass == null || term > canvass.term()) {
+            canvass =
+                    new Canvass(Environment.SYSTEM, term, parts.link().tuning().voteTimeout());
+        }
+        if (term < canvass.term()) {
+            throw new IOException("that election is over");
+        }
+        return canvass;
+    }
+
+    private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) throws IOException {
+        return send(GroupLink.Method.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser())
+                .whenComplete((_, _) -> health.canvassed());
+    }
+
+    private <T> CompletableFuture<T> send(
+            GroupLink.Method method, RaftRpcRequestProto route, MessageLite request, Parser<T> parser)
             throws IOException {
         health.check();
+        return parts.link().call(method, voterOf(route), request, parser);
+    }
+
+    private static String voterOf(RaftRpcRequestProto route) {
+        return route.getReplyId().toStringUtf8();
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) throws IOException {
         try {
-            return parts.link()
-                    .call(method, route.getReplyId().toStringUtf8(), request, parser)
-                    .get();
+            return answer.get();
         } catch (ExecutionException e) {
             throw new IOException(RpcException.describe(e), e);
         } catch (InterruptedException e) {

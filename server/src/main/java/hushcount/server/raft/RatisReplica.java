@@ -39,8 +39,7 @@ final class RatisReplica implements Replica {
             ReplicaParts parts, ReplicatedMachine machine, GroupView view, FileCopier copier, RaftMetrics metrics) {
         this.parts = parts;
         this.metrics = metrics;
-        this.fetcher = new SnapshotFetcher(
-                copier, parts.link().groupId(), parts.files(), machine);
+        this.fetcher = new SnapshotFetcher(copier, parts.link().groupId(), parts.files(), machine);
         this.supervisor = new Supervisor(parts, machine, view, new SnapshotIntake(parts, fetcher), metrics);
         GroupLink link = parts.link();
         this.voters =

@@ -41,6 +41,7 @@ final class RatisRun implements MachineDriver.Run {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final EntryLog log;
+    private final ElectionTimeouts timeouts;
     private final Inbox inbox;
     private final ReadBarriers barriers;
     private final Loader loader;
@@ -63,17 +64,19 @@ final class RatisRun implements MachineDriver.Run {
                 .setStateMachine(driver)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(parts.files().directory(), link.tuning(), standsEarly))
-                .setParameters(new PeerTransport(parts, health, change).asParameters())
+                .setParameters(new PeerTransport(parts, health, change, this::voteTookSince).asParameters())
                 .build();
         try {
             this.division = server.getDivision(link.ratisId());
-            this.log = RatisLogInjector.plugInto(division, parts, health);
+            this.log = RatisInjector.plugLogInto(division, parts, health);
+            this.timeouts = RatisInjector.plugTimeoutsInto(division, link.tuning());
             server.start();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }
-        this.inbox = new Inbox(division, parts, health, () -> standing().last());
+        this.inbox =
+                new Inbox(division, parts, health, timeouts, () -> standing().last());
         this.loader = new Loader(parts, driver, log, health, loaderMayGoOn, firstMembers.indexOf(link.self()) == 0);
         this.barriers = new ReadBarriers(this, link, parts.pool());
     }
@@ -376,6 +379,10 @@ final class RatisRun implements MachineDriver.Run {
         } catch (IOException | IllegalStateException e) {
             LOGGER.debug("Group {} could not change now", link.groupId(), e);
         }
+    }
+
+    private void voteTookSince(long startNanos) {
+        timeouts.voteTookSince(startNanos);
     }
 
     private TermIndex orSnapshot(@Nullable TermIndex entry) {

@@ -20,10 +20,7 @@ record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWind
         return electionTimeout.multipliedBy(4).dividedBy(3);
     }
 
-    /**
-     * Outlasts a round of voting. Ratis starts the next round at once if a voter is still silent at the end, but sits
-     * out another election timeout if the call to that voter has failed.
-     */
+    /** Outlasts a usual round of voting. It is the window of a {@link Canvass}. */
     Duration voteTimeout() {
         return longestElectionTimeout().multipliedBy(2);
     }
@@ -32,7 +29,7 @@ record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWind
         return electionTimeout.dividedBy(4);
     }
 
-    /** For what waits on a disk: an append, or a newcomer's restore. */
+    /** For what waits on a disk: an append, a vote, or a newcomer's restore. */
     Duration patience() {
         return electionTimeout.multipliedBy(12);
     }

@@ -1,6 +1,5 @@
 package hushcount.server.store;
 
-import java.util.ArrayList;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
@@ -12,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

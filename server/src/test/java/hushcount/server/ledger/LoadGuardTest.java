@@ -57,7 +57,10 @@ class LoadGuardTest {
             until(() -> ledgers.send(1, kept).verdict(0).acknowledged());
             // The first day's erasure makes a snapshot, with the second day's listener.
             ledgers.setClock(midnight + 70);
-            until(() -> ledgers.on("b").replicaStatus(1).filter(status -> status.snapshotIndex() > 0).isPresent());
+            until(() -> ledgers.on("b")
+                    .replicaStatus(1)
+                    .filter(status -> status.snapshotIndex() > 0)
+                    .isPresent());
             for (String node : MEMBERS) {
                 ledgers.stop(node);
             }

@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.store.DiskGuard;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -11,6 +10,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

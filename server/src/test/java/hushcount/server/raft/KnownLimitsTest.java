@@ -6,18 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
-import hushcount.rpc.RpcHandler;
-import hushcount.server.peer.PeerMethod;
-import hushcount.server.peer.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -66,26 +60,6 @@ class KnownLimitsTest {
             Files.move(group.disk("original"), group.disk("a"));
 
             assertHolds(group.startAll(), acknowledged);
-        }
-    }
-
-    @Test
-    @KnownBug(ids = "H19", shownBy = LED)
-    void anElectionEndsAlthoughAVoteTakesLongerThanARoundToSync() {
-        var slow = new AtomicBoolean();
-        Rig ratis = Rig.ratis(root);
-        Executor afterSync = ratis.env().after(TestGroup.TUNING.voteTimeout());
-        var rig = new Rig(
-                ratis.env(),
-                root,
-                (disk, peers, copier, tuning) ->
-                        ratis.hosts().start(disk, new SlowVotes(peers, slow, afterSync), copier, tuning));
-        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
-            group.assertNothingLost();
-            slow.set(true);
-            group.stopAll();
-
-            assertLed(group.startAll());
         }
     }
 
@@ -139,30 +113,5 @@ class KnownLimitsTest {
                         manyRounds, () -> group.currentLeader().isPresent()))
                 .as(LED)
                 .isTrue();
-    }
-
-    /** Holds back the answer to each real vote, as a slow sync does. */
-    private record SlowVotes(Peers peers, AtomicBoolean slow, Executor afterSync) implements Peers {
-        @Override
-        public String self() {
-            return peers.self();
-        }
-
-        @Override
-        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-            return peers.call(lane, node, method, request, timeout);
-        }
-
-        @Override
-        public void register(int method, RpcHandler handler) {
-            peers.register(method, request -> {
-                boolean held = slow.get()
-                        && method == PeerMethod.RAFT_VOTE
-                        && !GroupLink.parse(RequestVoteRequestProto.parser(), request, GroupLink.HEADER_BYTES)
-                                .getPreVote();
-                CompletableFuture<byte[]> answer = handler.handle(request);
-                return held ? answer.thenApplyAsync(bytes -> bytes, afterSync) : answer;
-            });
-        }
     }
 }

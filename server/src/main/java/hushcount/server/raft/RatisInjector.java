@@ -3,16 +3,17 @@ package hushcount.server.raft;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.MemoizedSupplier;
 
-/** Ratis has an interface for logs, but no public way to give it one. */
-final class RatisLogInjector {
-    private RatisLogInjector() {}
+/** Ratis has interfaces for logs and time-outs, but no public way to give it either. */
+final class RatisInjector {
+    private RatisInjector() {}
 
     /** Opens the log of a division that has not started yet, and makes it the division's own. */
-    static EntryLog plugInto(RaftServer.Division division, ReplicaParts parts, Health health) {
+    static EntryLog plugLogInto(RaftServer.Division division, ReplicaParts parts, Health health) {
         try {
             Object state = field(division, "state").get(division);
             Method updateCommit = method(division, "submitUpdateCommitEvent");
@@ -30,6 +31,24 @@ final class RatisLogInjector {
             return log;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis holds its log differently", e);
+        }
+    }
+
+    /** Replaces the time-outs of a division that has not started yet. */
+    static ElectionTimeouts plugTimeoutsInto(RaftServer.Division division, Tuning tuning) {
+        try {
+            // While this is set, Ratis takes the time-outs from its settings.
+            var isFirstElection =
+                    (AtomicBoolean) field(division, "firstElectionSinceStartup").get(division);
+            var timeouts = new ElectionTimeouts(
+                    division.properties(),
+                    tuning,
+                    () -> division.getInfo().getLeaderId() != null,
+                    () -> isFirstElection.set(false));
+            field(division, "divisionProperties").set(division, timeouts);
+            return timeouts;
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its time-outs differently", e);
         }
     }
 

@@ -1,0 +1,87 @@
+package hushcount.server.raft;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ratis's time-outs, stretched while the group has no leader and votes are slow. A vote must be synced, and Ratis drops one
+ * that takes longer than a round. The stretched range is wide, since two that stand within one sync split the vote.
+ */
+final class ElectionTimeouts implements DivisionProperties {
+    private final DivisionProperties usual;
+    private final Duration longest;
+    private final BooleanSupplier knowsLeader;
+    private final Runnable whenStretched;
+    /** Ratis reads the least and then the most, and fails if that has fallen below it meanwhile. */
+    private final ThreadLocal<Long> lastLeastNanos = ThreadLocal.withInitial(() -> 0L);
+
+    private long slowestVoteNanos;
+    private @Nullable Long votingSinceNanos;
+
+    ElectionTimeouts(DivisionProperties usual, Tuning tuning, BooleanSupplier knowsLeader, Runnable whenStretched) {
+        this.usual = usual;
+        this.longest = tuning.patience();
+        this.knowsLeader = knowsLeader;
+        this.whenStretched = whenStretched;
+    }
+
+    /** Notes that a vote, or a part of one, has taken from then until now. */
+    synchronized void voteTookSince(long startNanos) {
+        slowestVoteNanos = Math.max(slowestVoteNanos, System.nanoTime() - startNanos);
+        if (stretchedNanos() > 0) {
+            whenStretched.run();
+        }
+    }
+
+    /** This replica begins to answer a candidate. One at a time. */
+    synchronized void votingBegins() {
+        votingSinceNanos = System.nanoTime();
+    }
+
+    synchronized void votingEnds() {
+        if (votingSinceNanos != null) {
+            voteTookSince(votingSinceNanos);
+            votingSinceNanos = null;
+        }
+    }
+
+    @Override
+    public TimeDuration minRpcTimeout() {
+        long stretched = stretchedNanos();
+        lastLeastNanos.set(stretched);
+        return stretched == 0 ? usual.minRpcTimeout() : TimeDuration.valueOf(stretched, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public TimeDuration maxRpcTimeout() {
+        long stretched = Math.max(stretchedNanos(), lastLeastNanos.get());
+        lastLeastNanos.remove();
+        return stretched == 0 ? usual.maxRpcTimeout() : TimeDuration.valueOf(2 * stretched, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public TimeDuration rpcSleepTime() {
+        return usual.rpcSleepTime();
+    }
+
+    @Override
+    public TimeDuration rpcSlownessTimeout() {
+        return usual.rpcSlownessTimeout();
+    }
+
+    /** The least time-out; 0 if the usual one will do. */
+    private synchronized long stretchedNanos() {
+        if (knowsLeader.getAsBoolean()) {
+            slowestVoteNanos = 0;
+            return 0;
+        }
+        long voteNanos =
+                Math.max(slowestVoteNanos, votingSinceNanos == null ? 0 : System.nanoTime() - votingSinceNanos);
+        long needed = Math.min(voteNanos * 3 / 2, longest.toNanos());
+        return needed > usual.minRpcTimeout().toLong(TimeUnit.NANOSECONDS) ? needed : 0;
+    }
+}
