@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * only half as large, and merges.
  */
 final class CellPlanner {
-    /** From this size on, two hops cost a node less than talking to every other. See journal/cells.md. */
-    private static final int FEWEST_NODES_FOR_CELLS = 64;
+    /** On real machines two hops were slower at 48 nodes, and direct links have carried 192 but not 800. */
+    private static final int FEWEST_NODES_FOR_CELLS = 256;
 
     /** Lower, so that a cluster near that size does not change back and forth. */
     private static final int FEWEST_NODES_TO_KEEP_CELLS = FEWEST_NODES_FOR_CELLS * 3 / 4;

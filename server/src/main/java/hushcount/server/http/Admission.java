@@ -62,6 +62,8 @@ final class Admission {
         private long heldBytes;
         private long budgetedBytes;
         private boolean beyondBudget;
+        /** For all its steps together, until it gives its memory back. */
+        private long patienceNanos = FOR_MEMORY.toNanos();
 
         private Ticket(String token, Share share) {
             this.token = token;
@@ -76,12 +78,13 @@ final class Admission {
                         "The request is too large for this node's memory, and none of it was taken. Send it in parts.");
             }
             synchronized (Admission.this) {
-                long deadline = System.nanoTime() + FOR_MEMORY.toNanos();
+                long deadline = System.nanoTime() + patienceNanos;
                 while (!beyondBudget && !take(bytes)) {
                     if (deadline - System.nanoTime() <= 0) {
                         throw busy();
                     }
                     TimeUnit.NANOSECONDS.timedWait(Admission.this, deadline - System.nanoTime());
+                    patienceNanos = deadline - System.nanoTime();
                 }
             }
         }
@@ -112,6 +115,7 @@ final class Admission {
                 charge(-budgetedBytes);
                 overdrawn &= !beyondBudget;
                 heldBytes = 0;
+                patienceNanos = FOR_MEMORY.toNanos();
                 beyondBudget = false;
                 Admission.this.notifyAll();
             }

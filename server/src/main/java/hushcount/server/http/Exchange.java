@@ -44,7 +44,7 @@ record Exchange(
     }
 
     /** Reserves {@code heapPerByte} for each byte of the body. */
-    InputStream body(int mostMebibytes, int heapPerByte) throws IOException, InterruptedException {
+    LimitedBody body(int mostMebibytes, int heapPerByte) throws IOException, InterruptedException {
         InputStream in = Content.Source.asInputStream(request);
         String encoding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
         if (encoding != null && !encoding.equalsIgnoreCase("identity")) {

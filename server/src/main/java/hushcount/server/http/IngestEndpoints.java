@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import java.time.Duration;
 import hushcount.client.EventBuffer;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
@@ -9,7 +10,6 @@ import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +24,7 @@ final class IngestEndpoints {
     /** The worst case is one huge string, which is held as bytes and as characters. */
     private static final int HEAP_PER_BYTE = 3;
 
+    private static final int EVENTS_BETWEEN_CLOCK_READS = 1024;
     private static final int HEAP_PER_REASON = 320;
     private static final int USUAL_EVENT_BYTES = 150;
     private static final int FIRST_FIELD = EventBuffer.USER + 1;
@@ -57,7 +58,7 @@ final class IngestEndpoints {
 
     private void events(Exchange exchange) throws IOException, InterruptedException {
         EventReader.Format format = format(exchange);
-        InputStream body = exchange.body(MOST_MEBIBYTES, HEAP_PER_BYTE);
+        LimitedBody body = exchange.body(MOST_MEBIBYTES, HEAP_PER_BYTE);
         EventBuffer events =
                 ingest.newBuffer(Math.clamp(exchange.request().getLength() / USUAL_EVENT_BYTES, 16, MOST_EVENTS));
         List<String> fields =
@@ -66,6 +67,9 @@ final class IngestEndpoints {
         for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
             if (events.size() == MOST_EVENTS) {
                 throw new Refusal(413, "The body has more than 100,000 events, and none was taken. Send it in parts.");
+            }
+            if (events.size() % EVENTS_BETWEEN_CLOCK_READS == 0 && !patienceLeft(body).isPositive()) {
+                throw new Refusal(503, "This node is too busy to read the events, and none was taken. Send them again.");
             }
             String problem = event.problem();
             if (problem != null) {
@@ -88,7 +92,11 @@ final class IngestEndpoints {
             }
             events.add(event.timeMillis());
         }
-        Results.write(ingest.judge(exchange.token().name(), events), exchange.reply());
+        Results.write(ingest.judge(exchange.token().name(), events, patienceLeft(body)), exchange.reply());
+    }
+
+    private static Duration patienceLeft(LimitedBody body) {
+        return IngestService.PATIENCE.minus(body.heldFor());
     }
 
     private static EventReader.Format format(Exchange exchange) {

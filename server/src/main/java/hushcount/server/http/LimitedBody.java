@@ -19,6 +19,7 @@ final class LimitedBody extends InputStream {
     private final int heapPerByte;
     private long readBytes;
     private long reservedBytes;
+    private long readingNanos;
 
     LimitedBody(Exchange exchange, InputStream in, int mostMebibytes, int heapPerByte) throws InterruptedException {
         this.exchange = exchange;
@@ -26,6 +27,11 @@ final class LimitedBody extends InputStream {
         this.mostMebibytes = mostMebibytes;
         this.heapPerByte = heapPerByte;
         reserveThrough(exchange.request().getLength(), 0);
+    }
+
+    /** How long the node has had the request, less the time that it has waited for the sender. */
+    Duration heldFor() {
+        return Duration.ofNanos(System.nanoTime() - exchange.request().getHeadersNanoTime() - readingNanos);
     }
 
     private void reserveThrough(long bytes, long spare) throws InterruptedException {
@@ -42,8 +48,9 @@ final class LimitedBody extends InputStream {
 
     @Override
     public int read(byte[] into, int from, int most) throws IOException {
+        long startNanos = System.nanoTime();
         long allowedNanos = FOR_UPLOAD.toNanos() + (readBytes >> 20) * FOR_EACH_MEBIBYTE.toNanos();
-        if (System.nanoTime() - exchange.request().getHeadersNanoTime() > allowedNanos) {
+        if (startNanos - exchange.request().getHeadersNanoTime() > allowedNanos) {
             throw tooSlow();
         }
         int count;
@@ -54,6 +61,7 @@ final class LimitedBody extends InputStream {
                     ? tooSlow()
                     : new Refusal(400, "The request broke off or is damaged: " + e.getMessage());
         }
+        readingNanos += System.nanoTime() - startNanos;
         readBytes += Math.max(count, 0);
         try {
             reserveThrough(readBytes, STEP_BYTES);

@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import java.util.concurrent.TimeoutException;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -52,8 +53,11 @@ import org.slf4j.LoggerFactory;
 public final class IngestService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
 
-    /** Long enough to ride out an election. Events still without a verdict then get {@code retry}. */
-    private static final Duration DEADLINE = Duration.ofSeconds(8);
+    /** How long a node may hold a request, whatever it waits for. It is long enough to ride out an election. */
+    public static final Duration PATIENCE = Duration.ofSeconds(8);
+
+    /** The engine gives up a little sooner, since only it can tell which events have a verdict by then. */
+    private static final Duration DEADLINE = PATIENCE.minusMillis(500);
 
     /** Longer than a failover. If every request then waited for such a shard, none would be left for the others. */
     private static final Duration STUCK_AFTER = Duration.ofSeconds(4);
@@ -195,15 +199,24 @@ public final class IngestService implements AutoCloseable {
         return engine().newBuffer(route().fields(), expectedEvents);
     }
 
-    /** Waits for the verdicts. The caller bounds the memory that such calls hold together. */
-    public Verdicts judge(String source, EventBuffer buffer) throws InterruptedException {
+    /** Waits so long for the verdicts, and then says {@code retry}. The caller bounds the memory that such calls hold together. */
+    public Verdicts judge(String source, EventBuffer buffer, Duration patience) throws InterruptedException {
         try {
-            Verdicts verdicts = engine().send(buffer).get();
+            Verdicts verdicts = awaitVerdicts(buffer, patience);
             count("http", source, List.of(verdicts));
             return verdicts;
         } catch (IngestException | ExecutionException e) {
             LOG.error("The engine that forwards events has failed, and will be replaced", e);
             throw new Refusal(503, "This node could not forward the events. Send them again.");
+        }
+    }
+
+    private Verdicts awaitVerdicts(EventBuffer buffer, Duration patience)
+            throws InterruptedException, ExecutionException {
+        try {
+            return env.await(engine().send(buffer), patience);
+        } catch (TimeoutException overdue) {
+            return new Verdicts(buffer.size());
         }
     }
 

@@ -19,15 +19,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CellPlannerTest {
-    @Test
-    void aSmallClusterIsOneCell() {
-        assertThat(cells(new PaperCluster(24, 3)).relayed()).isFalse();
+    @ParameterizedTest
+    @CsvSource({"24, false", "64, false", "192, false", "256, true"})
+    void onlyAClusterBeyondWhatDirectLinksHaveCarriedFormsCellsUnasked(int nodes, boolean relayed) {
+        assertThat(cells(new PaperCluster(nodes, 3)).relayed()).isEqualTo(relayed);
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 0", "192, 3", "200, 2", "250, 5", "1000, 3"})
-    void aLargeClusterBeginsWithEachShardInOneCellAndNeedsNoMoves(int nodes, int zones) {
-        PaperCluster cluster = new PaperCluster(nodes, zones);
+    @CsvSource({"100, 0, 9", "192, 3, 15", "200, 2, 15", "250, 5, 15", "1000, 3,"})
+    void aLargeClusterBeginsWithEachShardInOneCellAndNeedsNoMoves(int nodes, int zones, Integer cellSize) {
+        PaperCluster cluster = new PaperCluster(nodes, zones, Settings.DEFAULT.withCellSize(cellSize));
         Cells cells = cells(cluster);
         List<Set<String>> first = members(cluster);
         cluster.settle();
@@ -42,7 +43,7 @@ class CellPlannerTest {
 
     @Test
     void threeNodesGrowIntoCellsThatEachHoldWholeShardsAcrossZones() {
-        PaperCluster cluster = new PaperCluster(3, 3);
+        PaperCluster cluster = new PaperCluster(3, 3, Settings.DEFAULT.withCellSize(12));
         IntStream.range(3, 150).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
         cluster.settle();
         Cells cells = cells(cluster);
@@ -58,7 +59,7 @@ class CellPlannerTest {
 
     @Test
     void aNodeThatLeavesIsRepairedInItsCellAndMovesOnlyOneOtherNode() {
-        PaperCluster cluster = new PaperCluster(144, 3);
+        PaperCluster cluster = new PaperCluster(144, 3, Settings.DEFAULT.withCellSize(12));
         cluster.settle();
         Cells before = cells(cluster);
         List<String> cell = before.members(4);
@@ -75,7 +76,7 @@ class CellPlannerTest {
 
     @Test
     void aRestartMovesNothing() {
-        PaperCluster cluster = new PaperCluster(144, 3);
+        PaperCluster cluster = new PaperCluster(144, 3, Settings.DEFAULT.withCellSize(12));
         cluster.settle();
         cluster.down.add("n77");
         List<Placement> before = cluster.placements();
@@ -120,7 +121,7 @@ class CellPlannerTest {
 
     @Test
     void aDeadRelaysWorkIsSpreadOverItsZone() {
-        Cells cells = cells(new PaperCluster(225, 3));
+        Cells cells = cells(new PaperCluster(225, 3, Settings.DEFAULT.withCellSize(15)));
         Roster roster = cells.roster();
         List<String> seconds = IntStream.range(1, cells.count())
                 .mapToObj(cell -> cells.relays(cells.members(cell).get(4), 0).get(1))

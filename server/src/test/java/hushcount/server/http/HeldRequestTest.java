@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -15,9 +15,8 @@ class HeldRequestTest {
     private static final int STEPS = 5;
     private static final int STEP_BYTES = 100;
 
-    /** A body takes its memory in steps, and each has a patience of its own, before the verdicts' deadline begins. */
+    /** A body takes its memory in steps, and each of these waits is bearable by itself. */
     @Test
-    @KnownBug(ids = "H21", shownBy = "the wait without an answer", byChance = true)
     void aRequestThatWaitsForMemoryIsAnsweredWithinEightSeconds() throws InterruptedException {
         Admission admission = new Admission(100, STEPS * STEP_BYTES, Long.MAX_VALUE);
         try (ScheduledExecutorService others = Executors.newSingleThreadScheduledExecutor();
@@ -31,9 +30,12 @@ class HeldRequestTest {
             }
 
             long start = System.nanoTime();
-            for (int step = 0; step < STEPS; step++) {
-                request.reserve(STEP_BYTES);
-            }
+            assertThatThrownBy(() -> {
+                        for (int step = 0; step < STEPS; step++) {
+                            request.reserve(STEP_BYTES);
+                        }
+                    })
+                    .hasMessage(Admission.busy().getMessage());
 
             assertThat(Duration.ofNanos(System.nanoTime() - start))
                     .as("the wait without an answer")

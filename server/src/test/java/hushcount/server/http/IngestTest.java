@@ -1,5 +1,8 @@
 package hushcount.server.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import hushcount.fixtures.Lengthy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -146,6 +149,21 @@ class IngestTest extends WithStagedNode {
         StagedNode.Answer answer = post(NDJSON, event("1") + "oops");
         assertThat(answer.status() + " " + answer.header("Retry-After")).isEqualTo("503 1");
         assertThat(statuses(answer)).containsExactly("retry", "invalid");
+    }
+
+    @Test
+    @Lengthy
+    void retryComesAlthoughTheForwardingThreadIsHeldUp() throws Exception {
+        node.callsMayBegin = new CompletableFuture<>();
+        try {
+            assertThat(statuses(node.send(node.request("ingest", "/v1/events")
+                            .header("Content-Type", NDJSON)
+                            .timeout(Duration.ofMinutes(1))
+                            .POST(BodyPublishers.ofString(event("1"))))))
+                    .containsExactly("retry");
+        } finally {
+            node.callsMayBegin.complete(null);
+        }
     }
 
     @Test

@@ -96,6 +96,8 @@ final class StagedNode implements AutoCloseable {
     final HttpClient client;
     final HttpApi api;
     volatile boolean ledgerBusy;
+    /** Calls to peers hold up their thread until this completes. */
+    volatile CompletableFuture<?> callsMayBegin = CompletableFuture.completedFuture(null);
     /** Calls to peers throw, as they would on a full heap. */
     volatile boolean callsThrow;
 
@@ -197,6 +199,7 @@ final class StagedNode implements AutoCloseable {
         @Override
         public CompletableFuture<byte[]> call(
                 Peers.Lane lane, String node, int method, byte[] request, Duration timeout) {
+            callsMayBegin.join();
             if (callsThrow) {
                 throw new OutOfMemoryError("staged");
             }
