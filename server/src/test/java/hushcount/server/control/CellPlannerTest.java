@@ -28,7 +28,8 @@ class CellPlannerTest {
     @ParameterizedTest
     @CsvSource({"100, 0, 9", "192, 3, 15", "200, 2, 15", "250, 5, 15", "1000, 3,"})
     void aLargeClusterBeginsWithEachShardInOneCellAndNeedsNoMoves(int nodes, int zones, Integer cellSize) {
-        PaperCluster cluster = new PaperCluster(nodes, zones, Settings.DEFAULT.withCellSize(cellSize));
+        Settings settings = cellSize == null ? Settings.DEFAULT : Settings.DEFAULT.withCellSize(cellSize);
+        PaperCluster cluster = new PaperCluster(nodes, zones, settings);
         Cells cells = cells(cluster);
         List<Set<String>> first = members(cluster);
         cluster.settle();
