@@ -29,9 +29,18 @@ final class ElectionTimeouts implements DivisionProperties {
         this.whenStretched = whenStretched;
     }
 
+    /** A candidate tells its voters, so that they leave it the time. */
+    synchronized Duration slowestVote() {
+        return Duration.ofNanos(slowestVoteNanos);
+    }
+
     /** Notes that a vote, or a part of one, has taken from then until now. */
-    synchronized void voteTookSince(long startNanos) {
-        slowestVoteNanos = Math.max(slowestVoteNanos, System.nanoTime() - startNanos);
+    void voteTookSince(long startNanos) {
+        voteTook(Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+
+    synchronized void voteTook(Duration time) {
+        slowestVoteNanos = Math.max(slowestVoteNanos, time.toNanos());
         if (stretchedNanos() > 0) {
             whenStretched.run();
         }

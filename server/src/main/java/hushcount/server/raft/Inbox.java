@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -82,6 +83,7 @@ final class Inbox {
 
     /** A candidate that asks for a vote to be {@linkplain Canvass confirmed} does not wait for the disk again. */
     synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        timeouts.voteTook(Duration.ofMillis(request.getServerRequest().getTimeoutMs()));
         if (request.getPreVote()) {
             return answer(request);
         }

@@ -8,7 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -41,7 +41,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private final ReplicaParts parts;
     private final Health health;
     private final MemberChange change;
-    private final LongConsumer voteTookSince;
+    private final Supplier<ElectionTimeouts> timeouts;
     private @Nullable Canvass canvass;
 
     /** Ratis makes this by name. */
@@ -57,8 +57,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    PeerTransport(ReplicaParts parts, Health health, MemberChange change, LongConsumer voteTookSince) {
-        this.voteTookSince = voteTookSince;
+    PeerTransport(ReplicaParts parts, Health health, MemberChange change, Supplier<ElectionTimeouts> timeouts) {
+        this.timeouts = timeouts;
         this.change = change;
         this.parts = parts;
         this.health = health;
@@ -146,7 +146,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         try {
             parts.files().log().syncNames();
         } finally {
-            voteTookSince.accept(startNanos);
+            timeouts.get().voteTookSince(startNanos);
         }
         Canvass votes = canvassOf(request.getCandidateTerm());
         var reply = awaitVote(request, startNanos);
@@ -166,7 +166,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     /** An answer is timed even if it comes after its round. */
     private RequestVoteReplyProto awaitVote(RequestVoteRequestProto request, long startNanos) throws IOException {
         var answer = ask(request);
-        var _ = answer.thenRun(() -> voteTookSince.accept(startNanos));
+        var _ = answer.thenRun(() -> timeouts.get().voteTookSince(startNanos));
         return await(answer);
     }
 
@@ -182,7 +182,11 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     }
 
     private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) throws IOException {
-        return send(GroupLink.Method.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser())
+        var timed = request.toBuilder()
+                .setServerRequest(request.getServerRequest().toBuilder()
+                        .setTimeoutMs(timeouts.get().slowestVote().toMillis()))
+                .build();
+        return send(GroupLink.Method.VOTE, request.getServerRequest(), timed, RequestVoteReplyProto.parser())
                 .whenComplete((_, _) -> health.canvassed());
     }
 

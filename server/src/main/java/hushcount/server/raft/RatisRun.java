@@ -64,7 +64,7 @@ final class RatisRun implements MachineDriver.Run {
                 .setStateMachine(driver)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(parts.files().directory(), link.tuning(), standsEarly))
-                .setParameters(new PeerTransport(parts, health, change, this::voteTookSince).asParameters())
+                .setParameters(new PeerTransport(parts, health, change, this::timeouts).asParameters())
                 .build();
         try {
             this.division = server.getDivision(link.ratisId());
@@ -381,8 +381,8 @@ final class RatisRun implements MachineDriver.Run {
         }
     }
 
-    private void voteTookSince(long startNanos) {
-        timeouts.voteTookSince(startNanos);
+    private ElectionTimeouts timeouts() {
+        return timeouts;
     }
 
     private TermIndex orSnapshot(@Nullable TermIndex entry) {

@@ -28,6 +28,9 @@ public final class FileCopier implements AutoCloseable {
     static final int VERSION = 1;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final int TRIES_FOR_A_PIECE = 3;
+    /** A borrower that has been silent for longer has given up. */
+    static final Duration LONGEST_SILENCE = TIMEOUT.multipliedBy(TRIES_FOR_A_PIECE + 1);
 
     private final Peers peers;
     private final FileLender lender;
@@ -126,7 +129,7 @@ public final class FileCopier implements AutoCloseable {
         try (var output = new DirectOutput(file)) {
             for (long synced = 0; output.size() < size; ) {
                 var request = request().writeLong(loan).writeVarint(number).writeVarint(output.size());
-                byte[] piece = call(node, PeerMethod.READ_FILE, request);
+                byte[] piece = readPiece(node, request);
                 fetchedBytes.add(piece.length);
                 checksum.update(piece);
                 output.write(piece);
@@ -138,6 +141,19 @@ public final class FileCopier implements AutoCloseable {
             output.finish();
         }
         return (int) checksum.getValue();
+    }
+
+    /** Lending comes last on an overloaded node, and beginning the whole copy again would add to its load. */
+    private byte[] readPiece(String node, ByteWriter request) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return call(node, PeerMethod.READ_FILE, request);
+            } catch (IOException e) {
+                if (tries == TRIES_FOR_A_PIECE || !RpcException.is(RpcException.Kind.TIMEOUT, e.getCause())) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static Path inside(Path directory, String name) throws IOException {

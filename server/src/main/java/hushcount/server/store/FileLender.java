@@ -27,7 +27,7 @@ final class FileLender implements AutoCloseable {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int MOST_LOANS = 32;
     private static final int THREADS = 4;
-    private static final Duration IDLE = Duration.ofSeconds(15);
+    private static final Duration IDLE = FileCopier.LONGEST_SILENCE;
 
     private final Environment env;
     private final Map<String, FileCopier.Source> sources = new ConcurrentHashMap<>();

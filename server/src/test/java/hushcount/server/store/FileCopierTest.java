@@ -1,5 +1,11 @@
 package hushcount.server.store;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import hushcount.rpc.RpcHandler;
+import hushcount.rpc.RpcException;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +67,34 @@ class FileCopierTest {
         borrower.fetch("a", "things", "source", target);
         assertThat(source.resolve("inner/large")).doesNotExist();
         assertThat(Files.readAllBytes(target.resolve("inner/large"))).isEqualTo(large);
+    }
+
+    @Test
+    void aPieceThatComesLateDoesNotCostTheWholeCopy() throws IOException {
+        try (var patient = new FileCopier(Environment.SYSTEM, new LatePieces(network.join("c"), new AtomicInteger()))) {
+            patient.fetch("a", "things", "source", target);
+        }
+        assertThat(Files.readAllBytes(target.resolve("inner/large"))).isEqualTo(large);
+    }
+
+    /** Every other request for a piece runs out of time. */
+    private record LatePieces(Peers peers, AtomicInteger asked) implements Peers {
+        @Override
+        public String self() {
+            return peers.self();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            return method == PeerMethod.READ_FILE && asked.incrementAndGet() % 2 == 0
+                    ? CompletableFuture.failedFuture(new RpcException(RpcException.Kind.TIMEOUT, "no answer in time"))
+                    : peers.call(lane, node, method, request, timeout);
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            peers.register(method, handler);
+        }
     }
 
     @Test
