@@ -50,7 +50,7 @@ public final class Archive implements AutoCloseable {
                                     false)
                             .filter(contents -> contents.directory().isPresent())
                             .orElseThrow(() -> new DamageException(path + " is not a whole archive")));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | InternalError e) {
             arena.close();
             throw e;
         }

@@ -1,5 +1,9 @@
 package hushcount.server.counter.file;
 
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DiskReads;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -48,6 +52,7 @@ public final class DayLog implements AutoCloseable {
 
     /** Reads the file as far as its last whole checkpoint. */
     public void recover() throws IOException {
+        requireReadableEnd(Files.size(path));
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             // A killed process may have written a checkpoint that it never synced.
             channel.force(false);
@@ -72,6 +77,7 @@ public final class DayLog implements AutoCloseable {
             if (channel.size() < start) {
                 throw new DamageException(path + " was cut short or removed");
             }
+            requireReadableEnd(start);
             if (channel.size() > start) {
                 // What a failed attempt left must not show through a torn write.
                 channel.truncate(start).force(false);
@@ -142,6 +148,17 @@ public final class DayLog implements AutoCloseable {
 
     private static Stream<Section> ofKind(Checkpoint checkpoint, Kind kind) {
         return checkpoint.sections().stream().filter(section -> section.kind() == kind);
+    }
+
+    /** Extending a file reads its last block. A bad sector there would look like a failed write, and never be mended. */
+    private void requireReadableEnd(long end) throws IOException {
+        if (end > 0) {
+            try (FileChannel channel = FileChannel.open(path)) {
+                DiskReads.attempt(path, () -> channel.read(ByteBuffer.allocate(1), end - 1));
+            } catch (DamagedFileException e) {
+                throw new DamageException(String.valueOf(e.getMessage()));
+            }
+        }
     }
 
     /** Maps far past the end, so that the file can grow into the mapping. Older mappings stay valid for readers. */
