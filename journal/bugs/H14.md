@@ -10,6 +10,7 @@ Found by a model that tested replication and had not written it.
 
 **Cost.** An unreadable segment is set aside whole. A volume that fails reads for a moment, and takes writes again at once, costs its replicas a refill.
 
-**Not covered.** The counters' mapped files, whose failed reads arrive as errors of the JVM.
+**Counters' files.** A failed read of a mapped file arrives as an error of the JVM, and already counted as damage. But extending a log reads its last block, and that failure passed for a failed write:
+with one bad sector in each of 49 logs on Btrfs, 14 copies never caught up. The last block is now read before a log is opened or extended.
 
-**Tests.** `DamageTest.anUnreadableFileIsReplacedFromTheOthers` and `DataFolderTest.aLogOfThisReleaseWhoseVersionHasRottedIsLeftToRaftToReplace`.
+**Tests.** `DamageTest.anUnreadableFileIsReplacedFromTheOthers`, `UnreadableLogTest` and `DataFolderTest.aLogOfThisReleaseWhoseVersionHasRottedIsLeftToRaftToReplace`.

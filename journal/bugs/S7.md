@@ -11,6 +11,7 @@
 
 **Cost.** A node without room for the catalogue answers reads with 503.
 
-**Still open.** Copies of ledgers' snapshots do not ask for room.
+**Snapshots.** Copies of ledgers' snapshots did not ask for room either. One now reserves its whole size, and may borrow from the disk's reserve only if it replaces at least as much,
+since a copy that only stores has no other way to shorten its log. So a member on a nearly full disk is not refilled, even if its group needs it. The controller's small snapshots and counters' files do not ask.
 
-**Tests.** `SharedFilesTest.onlyWhatReleasesNeedIsCopiedIntoTheReserve` and `atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay`.
+**Tests.** `SharedFilesTest.onlyWhatReleasesNeedIsCopiedIntoTheReserve` and `atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay`, and `SnapshotReserveTest`.

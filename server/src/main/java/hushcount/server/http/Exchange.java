@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.formats.input.GzipInput;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Token;
 import java.io.IOException;
@@ -51,7 +50,7 @@ record Exchange(
             if (!encoding.equalsIgnoreCase("gzip")) {
                 throw new Refusal(415, "The only Content-Encoding taken is gzip.");
             }
-            in = GzipInput.open(new LimitedBody(this, in, mostMebibytes, 0), 16 << 10);
+            return new LimitedBody(this, in, mostMebibytes, 0).unzipped(heapPerByte);
         }
         return new LimitedBody(this, in, mostMebibytes, heapPerByte);
     }

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.formats.input.GzipInput;
 import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +21,8 @@ final class LimitedBody extends InputStream {
     private long readBytes;
     private long reservedBytes;
     private long readingNanos;
+    /** The body as it arrives, where this one is unzipped. */
+    private LimitedBody sent = this;
 
     LimitedBody(Exchange exchange, InputStream in, int mostMebibytes, int heapPerByte) throws InterruptedException {
         this.exchange = exchange;
@@ -31,7 +34,13 @@ final class LimitedBody extends InputStream {
 
     /** How long the node has had the request, less the time that it has waited for the sender. */
     Duration heldFor() {
-        return Duration.ofNanos(System.nanoTime() - exchange.request().getHeadersNanoTime() - readingNanos);
+        return Duration.ofNanos(System.nanoTime() - exchange.request().getHeadersNanoTime() - sent.readingNanos);
+    }
+
+    LimitedBody unzipped(int heapPerUnzippedByte) throws IOException, InterruptedException {
+        var unzipped = new LimitedBody(exchange, GzipInput.open(this, 16 << 10), mostMebibytes, heapPerUnzippedByte);
+        unzipped.sent = this;
+        return unzipped;
     }
 
     private void reserveThrough(long bytes, long spare) throws InterruptedException {
