@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.settings.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -262,7 +263,7 @@ class PlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {99, 102})
     void ofZonesOfOneSizeNoNodeHasAQuarterMoreThanAnother(int nodes) {
-        PaperCluster cluster = new PaperCluster(3, 3);
+        PaperCluster cluster = new PaperCluster(3, 3, Settings.DEFAULT.withCellSize(9));
         IntStream.range(3, nodes).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
         cluster.settle();
 
