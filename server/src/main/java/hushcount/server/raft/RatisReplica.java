@@ -103,6 +103,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public boolean missesAVoter() {
+        return voters.missOne();
+    }
+
+    @Override
     public void snapshotSoon() {
         parts.snapshotter().requestErasure();
     }

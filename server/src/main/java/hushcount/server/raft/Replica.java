@@ -70,4 +70,9 @@ public interface Replica {
     long unappliedBytes();
 
     ReplicaStatus status();
+
+    /** Whether, as the leader, it is timing a voter's silence. A successor would begin that anew. */
+    default boolean missesAVoter() {
+        return false;
+    }
 }

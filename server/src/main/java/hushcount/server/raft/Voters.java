@@ -101,6 +101,11 @@ final class Voters {
         }
     }
 
+    /** See {@link Replica#missesAVoter}. */
+    synchronized boolean missOne() {
+        return !silences.isEmpty();
+    }
+
     /** On the leader, drops a voter that is silent now, however briefly, because another is about to stop. */
     void shrinkNow() {
         local.standing().ifPresent(own -> {

@@ -184,6 +184,11 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public boolean missesAVoter() {
+        return voters.missOne();
+    }
+
+    @Override
     public void snapshotSoon() {
         snapshots.request();
     }

@@ -58,6 +58,7 @@ public final class PlacementReconciler {
         ReplicaStatus status = replica.status();
         if (calm
                 && status.membersSettled()
+                && !replica.missesAVoter()
                 && target.containsAll(status.members())
                 && !target.getFirst().equals(fitness.self())) {
             offerLead(
