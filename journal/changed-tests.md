@@ -56,3 +56,14 @@ The rest follow renamed methods or the format's number, or only add checks.
 | `WithholdingIT`, a damaged witness, and `WitnessTest.aHardLinkKeepsNoOldWitness` | The node starts and abstains, where it had to refuse. | H23. The rollback must still be seen. |
 | `KnownLimitsTest.theOriginalsOfBothMovedFoldersOfTwoLoseNothing` (L16) | Replaced by the case of two in `CopiedFolderTest.theOriginalsOfMovedFoldersCountAsCopies`. | It wanted a leader with entries that no disk has. The group must stop. The known bug is now that of a group of one. |
 | `WithholdingIT.countsFromUnderAnotherSecretAreNeverServed` | Gives `begin --first-start` to make the cluster again. | It no longer counts otherwise. |
+
+## Changed with the fixes for overload
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `SnapshotReserveTest` (S7) | It waited for the refill that the fix forbids. It now waits for that or the refusal, asserts the same, and then demands the refill once there is room. |
+| `HeldRequestTest` (H21) | It expects the 429 within the same 8 s. No node could have given it the memory in time. |
+| `CellPlannerTest`, `PlannerTest`, `polling-storm.patch` (H22) | Clusters of 66 to 250 nodes name a cell size, since they no longer get cells unasked. |
+| `KnownLimitsTest` (H19) | The slow election moved to `SlowVoteTest`, with the same delay and limit. |
