@@ -43,6 +43,7 @@ class PlacementReconcilerTest {
     private final LeaderFitness a = node("a", 0);
     private final LeaderFitness b = node("b", 50);
     private final LeaderFitness c = node("c", 1);
+    private volatile boolean missesAVoter;
 
     @Test
     void aStrainedLeaderHandsOverToAFollowerThatKeepsUpAndIsNotHandedBack() throws InterruptedException {
@@ -107,6 +108,18 @@ class PlacementReconcilerTest {
         assertThat(commands).containsExactly("changeMembers [a, b, c]");
     }
 
+    @Test
+    void theLeadDoesNotGoBackWhileAVoterIsSilent() throws InterruptedException {
+        var reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), b);
+        missesAVoter = true;
+        reconciler.tend(SHARD, true);
+        missesAVoter = false;
+        reconciler.tend(SHARD.with(Placement.on(List.of("c", "b", "a"))), true);
+
+        assertThat(List.of(commands.take(), commands.take())).allMatch(command -> command.startsWith("changeMembers"));
+        assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
+    }
+
     private static boolean at(long millis) {
         return PlacementReconciler.isCalm(millis);
     }
@@ -118,6 +131,9 @@ class PlacementReconcilerTest {
     private Replica replica(int unapplied) {
         return (Replica) Proxy.newProxyInstance(
                 Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("missesAVoter")) {
+                        return missesAVoter;
+                    }
                     if (arguments != null) {
                         commands.add(method.getName() + " " + arguments[0]);
                     }
