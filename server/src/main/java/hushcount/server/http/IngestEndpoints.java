@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import java.time.Duration;
 import hushcount.client.EventBuffer;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
@@ -10,6 +9,7 @@ import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,8 +68,10 @@ final class IngestEndpoints {
             if (events.size() == MOST_EVENTS) {
                 throw new Refusal(413, "The body has more than 100,000 events, and none was taken. Send it in parts.");
             }
-            if (events.size() % EVENTS_BETWEEN_CLOCK_READS == 0 && !patienceLeft(body).isPositive()) {
-                throw new Refusal(503, "This node is too busy to read the events, and none was taken. Send them again.");
+            if (events.size() % EVENTS_BETWEEN_CLOCK_READS == 0
+                    && !patienceLeft(body).isPositive()) {
+                throw new Refusal(
+                        503, "This node is too busy to read the events, and none was taken. Send them again.");
             }
             String problem = event.problem();
             if (problem != null) {

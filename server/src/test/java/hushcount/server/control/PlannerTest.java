@@ -1,12 +1,12 @@
 package hushcount.server.control;
 
-import hushcount.server.settings.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;

@@ -1,7 +1,7 @@
 package hushcount.server.http;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.Lengthy;
 import java.time.Duration;

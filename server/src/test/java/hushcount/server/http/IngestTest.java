@@ -1,14 +1,12 @@
 package hushcount.server.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import hushcount.fixtures.Lengthy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -17,10 +15,12 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;

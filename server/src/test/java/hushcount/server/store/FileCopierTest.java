@@ -1,19 +1,19 @@
 package hushcount.server.store;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import hushcount.rpc.RpcHandler;
-import hushcount.rpc.RpcException;
-import hushcount.server.peer.PeerMethod;
-import hushcount.server.peer.Peers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;

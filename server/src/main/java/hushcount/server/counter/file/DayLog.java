@@ -1,20 +1,20 @@
 package hushcount.server.counter.file;
 
-import hushcount.server.store.DamagedFileException;
-import hushcount.server.store.DiskReads;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskReads;
 import hushcount.server.store.MappedFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
