@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
@@ -149,7 +150,8 @@ public final class FileCopier implements AutoCloseable {
             try {
                 return call(node, PeerMethod.READ_FILE, request);
             } catch (IOException e) {
-                if (tries == TRIES_FOR_A_PIECE || !RpcException.is(RpcException.Kind.TIMEOUT, e.getCause())) {
+                if (tries == TRIES_FOR_A_PIECE
+                        || !RpcException.is(RpcException.Kind.TIMEOUT, Objects.requireNonNullElse(e.getCause(), e))) {
                     throw e;
                 }
             }
