@@ -158,7 +158,7 @@ function showReadout({ cursor, over }) {
     el("p", {}, `${label} UTC`),
     count && entry(unfinished ? "So far" : "Published", `${formatNumber(count.value)} ${formatMargin(count)}`),
     count && !standsClear(count) && el("p", { className: "unclear" }, "Cannot be told from zero"),
-    estimate && entry("Estimate", `${formatNumber(estimate.value)} (${formatRange(estimate)})`),
+    estimate && entry("Estimate", `${estimate.withheld ? "Unknown" : formatNumber(estimate.value)} (${formatRange(estimate)})`),
     yesterdayText !== undefined && entry("Day before", yesterdayText),
   );
   const left = over.offsetLeft + (cursor.left ?? 0);
@@ -179,7 +179,7 @@ export function showChart(dayPoints, hourly) {
   say(
     "legend-grey",
     hourly && points.some((point) => point.estimate?.saturated)
-      ? "Saturated, or cannot be told from zero"
+      ? `Saturated${points.some((point) => point.estimate?.withheld) ? " (drawn after caps)" : ""}, or cannot be told from zero`
       : "Cannot be told from zero",
   );
   byId("legend-estimate").hidden = hourly || !estimated;

@@ -55,7 +55,7 @@ export function columnsOf(points, hourly) {
         curve(({ yesterday }) => yesterday?.value),
         curve(({ today }) => today?.high),
         curve(({ today }) => today?.low),
-        curve(({ estimate }) => estimate?.value),
+        curve(({ estimate }) => (estimate?.withheld ? undefined : estimate?.value)),
         curve(({ today }) => today?.value),
       ];
 }

@@ -95,7 +95,7 @@ function caveatsFor({ view }, { key, today, hourly }) {
     !newest?.listed &&
       "This key is not listed. One that nobody played reads as noise too, which is now and then above zero: check its spelling.",
     saturated &&
-      "The caps refused nearly all events, so counts have stopped following them. Saturated estimates are guesses, and may be far too low.",
+      "The events before caps cannot be told here: the caps refused nearly all, or there are too few to measure how many. Saturated estimates are guesses, or are left out.",
   ];
 }
 
@@ -113,8 +113,8 @@ function tiles(count, { today, sameTime, lastHour }) {
     estimate &&
       tile(
         "Estimate before caps",
-        formatNumber(estimate.value),
-        `${formatRange(estimate)}; ${formatNumber(100 * estimate.refusedShare)}% refused`,
+        estimate.withheld ? "Unknown" : formatNumber(estimate.value),
+        formatRange(estimate) + (estimate.withheld ? "" : `; ${formatNumber(100 * estimate.refusedShare)}% refused`),
         estimate.saturated ? "muted" : tone,
       ),
     lastHour && lastHourTile(lastHour),
@@ -135,7 +135,7 @@ function lastHourTile(row) {
   if (!figure) return undefined;
   const name = row.missing_minutes ? `Last ${formatLength(HOUR - row.missing_minutes)} published` : "Last hour";
   const clear = standsClear(figure) && !estimate?.saturated;
-  const note = estimate ? `estimated, ${formatRange(estimate)}` : formatMargin(figure) + (clear ? "" : ", may be zero");
+  const note = estimate ? `${estimate.withheld ? "after caps" : "estimated"}, ${formatRange(estimate)}` : formatMargin(figure) + (clear ? "" : ", may be zero");
   return tile(name, formatChange(figure.value), note, clear ? "" : "muted");
 }
 

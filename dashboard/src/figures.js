@@ -41,10 +41,11 @@ export function estimateOf(row, column) {
     "refused_percent",
     "saturated",
   ].map((name) => row?.[column === "change" ? `change_${name}` : name]);
-  if (!counted || typeof value !== "number") return undefined;
+  if (!counted || typeof saturated !== "boolean") return undefined;
+  if (typeof value !== "number") return { ...counted, high: Infinity, refusedShare: NaN, saturated, withheld: true };
   const refusedShare = Number(refused) / 100;
   const stddev = counted.stddev / Math.max(LEAST_SHARE, 1 - refusedShare);
-  return /** @type {Estimate} */ ({ value, stddev, low, high: high ?? Infinity, refusedShare, saturated });
+  return /** @type {Estimate} */ ({ value, stddev, low, high: high ?? Infinity, refusedShare, saturated, withheld: false });
 }
 
 /** @param {Estimate} estimate */

@@ -156,6 +156,18 @@ test("marks a saturated estimate wherever it shows", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("shows no number for an estimate that is left out", async () => {
+  const page = await open({ chart: "hourly" });
+  await alter(page, /v1\/(top|series|counts)/, (body) =>
+    saturated(body).replaceAll(/((?:estimate|refused_percent)":)-?\d+/g, "$1null"),
+  );
+  await page.reload();
+  await shows(page, "#figures", /Estimate before capsUnknownsaturated: [\d,]+ or more/);
+  await shows(page, "#figures", /after caps, saturated: [\d,]+ or more/);
+  await shows(page, "#legend", "Saturated (drawn after caps)");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("says when a count cannot be told from zero", async () => {
   const keys = Array.from({ length: 20 }, (_, n) => ({ track: `unplayed ${n}`, region: "US" }));
   /** @type {{rows: {track: string, low: number}[]}} */

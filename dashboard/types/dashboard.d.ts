@@ -35,6 +35,8 @@ interface Figure {
 interface Estimate extends Figure {
   refusedShare: number;
   saturated: boolean;
+  /** The cluster gave no value or refused share. The value here is then the published count. */
+  withheld: boolean;
 }
 
 /** The main key or a rollup. */

@@ -11,7 +11,8 @@ package hushcount.privacy;
  *     leave it out, since such a share would scale both.
  * @param refusedShare of the events of the key's group in the same period
  * @param weight that share's weight in a sum
- * @param saturated too few events were counted, or followed, to bound the raw figure from above
+ * @param unbounded too few events were counted, or followed, to bound the raw figure from above
+ * @param withholdsGuess whether its estimator shows no value that may be several times off
  */
 public record Estimate(
         long value,
@@ -21,7 +22,14 @@ public record Estimate(
         UpperEnd upperEnd,
         double refusedShare,
         double weight,
-        boolean saturated) {
+        boolean unbounded,
+        boolean withholdsGuess) {
+    /** An estimate that may be this many times the raw figure is a guess. A key of the night does reach the lower end. */
+    private static final double MOST_TIMES_TOO_HIGH = 2;
+
+    /** The same the other way. The upper end has a long tail, which few keys come near. */
+    private static final double MOST_TIMES_TOO_LOW = 3;
+
     public record UpperEnd(double variance, double bias) {
         private UpperEnd plus(UpperEnd other) {
             return new UpperEnd(variance + other.variance, bias + other.bias);
@@ -29,7 +37,7 @@ public record Estimate(
     }
 
     /** The sum of no estimates. */
-    public static final Estimate ZERO = new Estimate(0, 0, 0, 0, new UpperEnd(0, 0), 0, 0, false);
+    public static final Estimate ZERO = new Estimate(0, 0, 0, 0, new UpperEnd(0, 0), 0, 0, false, false);
 
     /** For another key, or another day. */
     public Estimate plus(Estimate other) {
@@ -42,12 +50,42 @@ public record Estimate(
                 upperEnd.plus(other.upperEnd),
                 both == 0 ? 0 : (weight * refusedShare + other.weight * other.refusedShare) / both,
                 both,
-                saturated || other.saturated);
+                unbounded || other.unbounded,
+                withholdsGuess || other.withholdsGuess);
+    }
+
+    /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */
+    public boolean saturated() {
+        return unbounded
+                || (withholdsGuess
+                        && (Math.abs(biasDown) > (1 - 1 / MOST_TIMES_TOO_HIGH) * weight
+                                || Math.abs(upperEnd.bias) > (MOST_TIMES_TOO_LOW - 1) * weight));
+    }
+
+    /** Whether readers get null in place of the value and the refused share. */
+    public boolean withheld() {
+        return withholdsGuess && saturated();
     }
 
     /** Takes the same events after the caps, which are all that is sure of a saturated estimate. */
     public long low(Interval capped) {
-        return saturated ? Math.min(value, capped.low()) : value - reach(variance, biasDown);
+        if (withheld()) {
+            return capped.low();
+        }
+        return unbounded ? Math.min(value, capped.low()) : value - reach(variance + coinciding(), biasDown);
+    }
+
+    /**
+     * A bias seldom reaches its end, so it is added to noise as an independent error. But a key of the early hours has
+     * lost nothing, and lies right there. The nearer the bias comes to all that was added back, the more both add up whole.
+     */
+    private double coinciding() {
+        double addedBack = refusedShare * weight;
+        if (!withholdsGuess || addedBack == 0) {
+            return 0;
+        }
+        double part = Math.min(1, Math.abs(biasDown) / addedBack);
+        return 2 * Belief.square(part) * Math.abs(biasDown) * Math.sqrt(variance) / Interval.Z_95;
     }
 
     /** It has no meaning if the estimate is saturated. */

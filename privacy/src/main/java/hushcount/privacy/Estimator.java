@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All of them assume that the key's listeners are capped as often as the group's at the same hours. The interval allows for the usual
  * differences between keys, and its upper end for a ratio that an audience is too small to measure. Where nearly all events are refused, the few that count may be any few, and the estimate is
- * marked as saturated.
+ * marked as saturated. From version 3 on, so is any that may be several times off: see {@link Estimate#saturated}.
  */
 public final class Estimator {
     private static final int SPAN = Tree.ANCHOR_SPAN;
 
     /** How far a key's present value must be from the carried one, in standard deviations, to overrule it. */
     private static final double KEY_SURPRISE = 3;
+
+    /** From version 3 on, one this far away is taken as it is, so that nothing of a spike is held back. */
+    private static final double KEY_LEAP = 30;
 
     /** What is expected of the share of events that is counted, before any tally is read. */
     private static final Belief USUAL_KEPT_SHARE = new Belief(0.8, square(0.2));
@@ -40,6 +43,12 @@ public final class Estimator {
 
     /** Were every share of counted events as likely, a 95% interval would end at this ratio: one in 40 counted. */
     private static final double MOST_UNMEASURED_RATIO = 39;
+
+    /** From version 3 on, tallies confirm a ratio if they leave no estimate open that is this many times higher. */
+    private static final double CONFIRMED = 1.2;
+
+    /** Listeners run out of points, so the last minutes' ratio is up to about this many times that of the day so far. */
+    private static final double LATE_OVER_DAY = 6;
 
     /** How far a share of the counted events that fell in the earlier half is expected to be from the clock's, or everyone's. */
     private static final double EARLY_SHARE_SPREAD = 0.15;
@@ -64,75 +73,34 @@ public final class Estimator {
         long tally(int position, int minute);
     }
 
-    /**
-     * How counted events become raw ones over some minutes.
-     *
-     * @param ratio the capped events for each counted one
-     * @param down how much lower a key's ratio may be
-     * @param ceiling a ratio, at least the one used, that the upper end allows for whatever {@code up} is
-     * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
-     */
-    private record Scaling(double ratio, double down, double up, double ceiling, int run, boolean saturated) {
-        Scaling allowing(double higher) {
-            return new Scaling(ratio, down, up, Math.max(ceiling, higher), run, saturated);
-        }
-
-        /** For a key that was played at other hours than its group. An early one may have lost nothing. */
-        Scaling timed(double excess, Rhythm.Timing timing, double latestRatio) {
-            double own = Math.max(0, ratio + excess);
-            double late = ratio + timing.late() * (latestRatio - ratio);
-            return new Scaling(
-                            own,
-                            Math.min(own, Math.hypot(down, timing.early() * own)),
-                            up,
-                            Math.max(own, ceiling),
-                            run,
-                            saturated)
-                    .reaching(late);
-        }
-
-        private Scaling reaching(double higher) {
-            return new Scaling(ratio, down, Math.max(up, higher - ratio), ceiling, run, saturated);
-        }
-
-        Estimate of(double counted, double variance) {
-            long value = Math.round(counted * (1 + ratio));
-            double chance = run * ratio * Math.abs((double) value);
-            return new Estimate(
-                    value,
-                    square(1 + ratio) * variance + chance,
-                    counted * down,
-                    counted * up,
-                    new Estimate.UpperEnd(
-                            square(1 + ceiling) * variance + chance, counted * Math.max(up, ceiling - ratio)),
-                    ratio / (1 + ratio),
-                    Math.max(1, Math.abs((double) value)),
-                    saturated);
-        }
-    }
+    /** @param keptLately the share of events that was counted in the later half of the day so far */
+    private record Shares(Trend trend, Belief kept, Belief keptLately) {}
 
     /**
      * All that the estimates of a minute's running totals need.
      *
+     * @param earlierRhythm by the halves of the anchor before
      * @param latestRatio the highest ratio of a key that was played only in the last hours
      * @param unmeasuredRatio the highest ratio that is not ruled out; 0 if the one used is confirmed
      */
     private record Day(
             Trend trend,
             Belief kept,
-            Belief keptLately,
             Scaling scaling,
             Rhythm rhythm,
+            Rhythm earlierRhythm,
             double latestRatio,
             double anchorVariance,
             boolean fallsShort,
             double unmeasuredRatio) {}
 
     private final Calibration calibration;
+    private final RuleVersions versions;
     private final int keyIndex;
     private final TallyReader tallies;
     private final HeavyListening heavyListening;
     private final @Nullable Estimator ofAll;
+    private final Map<Integer, Shares> shares = new HashMap<>();
     private final Map<Integer, Day> days = new HashMap<>();
     private final Map<Integer, Scaling> periods = new HashMap<>();
 
@@ -153,6 +121,7 @@ public final class Estimator {
             @Nullable Estimator ofAll) {
         this.heavyListening = heavyListening;
         this.calibration = calibration;
+        versions = calibration.versions();
         this.keyIndex = keyIndex;
         this.ofAll = ofAll;
         int owner = Tallies.ownerOf(calibration.parameters(), keyIndex);
@@ -183,6 +152,15 @@ public final class Estimator {
         return anchor(anchor(minute) / 2);
     }
 
+    static int earlierHalfway(int minute) {
+        return halfway(earlierAnchor(minute));
+    }
+
+    /** Between a figure of the earlier anchor and that of the last, which it reaches at the next. */
+    static double glide(double earlier, double latest, int minute) {
+        return earlierAnchor(minute) == anchor(minute) ? latest : earlier + (latest - earlier) * (minute - anchor(minute)) / SPAN;
+    }
+
     /** The start of about the last eighth of the day so far. */
     private static int lastEighth(int minute) {
         return anchor(anchor(minute) * 7 / 8);
@@ -190,7 +168,8 @@ public final class Estimator {
 
     /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads its start. */
     public static IntStream tallyMinutes(int minute) {
-        return IntStream.of(halfway(minute), lastEighth(minute), earlierAnchor(minute), anchor(minute), minute);
+        int earlier = earlierAnchor(minute);
+        return IntStream.of(halfway(earlier), halfway(minute), lastEighth(minute), earlierAnchor(earlierAnchor(earlier)), earlierAnchor(earlier), earlier, anchor(minute), minute);
     }
 
     /**
@@ -201,28 +180,38 @@ public final class Estimator {
         Day day = day(minute);
         Long atAnchor = before.anchor();
         if (atAnchor == null) {
-            return scaled(day, before, (double) now, square(calibration.stddev(keyIndex, minute)));
+            return scaled(minute, before, (double) now, square(calibration.stddev(keyIndex, minute)));
         }
         Belief growth = day.trend.growth();
         Belief carried = new Belief(atAnchor * (1 + growth.mean()), square((double) atAnchor) * growth.variance());
         double noise = square(calibration.scale(keyIndex)) * day.trend.varianceOfChange();
         Belief counted = carried.given(new Belief((double) now, noise), KEY_SURPRISE);
+        if (versions.estimatesGlide() && square((double) now - carried.mean()) > square(KEY_LEAP) * noise) {
+            counted = new Belief((double) now, counted.variance());
+        }
         double ownPace = Math.min(noise, square(Trend.SPREAD * atAnchor * growth.mean()));
-        return scaled(day, before, counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
+        return scaled(minute, before, counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
     }
 
-    private Estimate scaled(Day day, Waypoints before, double counted, double variance) {
+    private Estimate scaled(int minute, Waypoints before, double counted, double variance) {
+        Day day = day(minute);
         Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted);
-        double excess = calibration.versions().estimator() == 1 ? 0 : timing.excess();
-        return day.scaling.timed(excess, timing, day.latestRatio).of(counted, variance);
+        double excess = versions.estimator() == 1 ? 0 : timing.excess();
+        if (versions.estimatesGlide()) {
+            excess = glide(day.earlierRhythm.of(before.earlierHalfway(), counted).excess(), excess, minute);
+        }
+        return day.scaling.timed(excess, timing, day.latestRatio).of(counted, variance, versions);
     }
 
-    /** A key's events after one minute and up to another, from its published values at both. */
-    public Estimate change(int since, int minute, long before, long now) {
+    /** A key's events after one minute and up to another, from its published values at both and the waypoints of the later. */
+    public Estimate change(int since, int minute, long before, Waypoints between, long now) {
         Scaling scaling = periods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> scalingBetween(since, minute));
         double noise = square(calibration.stddevOfChange(keyIndex, since, minute));
         double counted = (double) (now - before);
-        if (scaling.saturated) {
+        if (versions.withholdsGuesses()) {
+            return timed(scaling, since, minute, before, between.halfway(), now).of(counted, noise, versions);
+        }
+        if (scaling.saturated()) {
             // Scaling up would give mostly noise. Unless it clearly did not, the key keeps its share of the group.
             double share = (double) now / Math.max(1.0, (double) tallies.counted(minute));
             TallyReader.Sample group = tallies.between(since, minute);
@@ -230,51 +219,100 @@ public final class Estimator {
             double excess = new Belief(0, 0)
                     .given(new Belief(counted - usual.mean(), noise + usual.variance()), KEY_SURPRISE)
                     .mean();
-            counted = share * Math.max(0, group.events()) / (1 + scaling.ratio) + excess;
+            counted = share * Math.max(0, group.events()) / (1 + scaling.ratio()) + excess;
         }
-        return scaling.of(counted, noise);
+        return scaling.of(counted, noise, versions);
+    }
+
+    /** The ratio grows within a long period, so it matters where in it the key was played. */
+    private Scaling timed(Scaling scaling, int since, int minute, long before, @Nullable Long halfway, long now) {
+        if (since >= lastEighth(minute)) {
+            return scaling;
+        }
+        double usualBefore = Math.clamp(shareThrough(since, minute).mean(), 0, 1);
+        if (since < halfway(minute)) {
+            Rhythm.Timing timing = rhythmAfter(since, minute, usualBefore, scaling.ratio())
+                    .of(halfway == null ? null : Long.valueOf(halfway - before), (double) (now - before));
+            scaling = scaling.timed(timing.excess(), timing, day(minute).latestRatio);
+        }
+        // No value shows when it was played within a half. One that was unlike its group before may be so there too.
+        double expected = usualBefore * (double) now;
+        double lean = expected <= 0 ? 0 : Math.clamp(1 - (double) before / expected, -1, 1);
+        double ratio = scaling.ratio();
+        return lean > 0
+                ? scaling.reaching(ratio + lean * (day(minute).latestRatio - ratio))
+                : scaling.reachingDown(ratio + lean * (ratio - shares(since).trend.ratio()));
+    }
+
+    private Rhythm rhythmAfter(int since, int minute, double usualBefore, double ratio) {
+        Belief early = shareThrough(halfway(minute), minute);
+        double rest = Math.max(Double.MIN_NORMAL, 1 - usualBefore);
+        return new Rhythm(
+                new Belief((early.mean() - usualBefore) / rest, early.variance() / square(rest)),
+                square(calibration.stddevOfChange(keyIndex, since, halfway(minute))),
+                1 / shares(minute).keptLately.mean() - 1 - ratio);
     }
 
     private Day day(int minute) {
-        // The halves' ratios are read at the anchor, so that their noise does not move large keys every minute.
-        Day atAnchor = anchor(minute) == minute ? null : day(anchor(minute));
         return days.computeIfAbsent(minute, _ -> {
             Day everyones = ofAll == null ? null : ofAll.day(minute);
-            Trend trend = Trend.of(calibration, tallies, minute, everyones == null ? null : everyones.trend);
-            Belief kept = keptShare(MIDNIGHT, minute, everyones == null ? USUAL_KEPT_SHARE : loosened(everyones.kept));
-            double usedShare = 1 / (1 + trend.ratio());
-            Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
-            Belief lately = keptShare(halfway(minute), minute, prior);
+            Shares shares = shares(minute);
+            Trend trend = shares.trend;
+            Belief kept = shares.kept;
+            Belief lately = shares.keptLately;
             boolean fallsShort = (everyones != null ? everyones.fallsShort : isDoubted(trend.ratio(), minute))
                     || tallies.surelyExceeds(MOST_SHORTFALL * (1 + trend.ratio()) - 1, minute);
             boolean frozen = fallsShort || isFrozen(kept, kept) || isFrozen(lately, kept);
             double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
                     * (1 + trend.growth().mean()));
             double unmeasured = everyones != null ? everyones.unmeasuredRatio : unmeasuredRatio(trend.ratio(), minute);
-            Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen)
+            double overflow = tallies.overflow(minute, 1 / kept.mean() - 1);
+            Scaling scaling = withoutFew(scaling(trend.ratio(), kept, overflow, frozen), MIDNIGHT, minute)
                     .allowing(unmeasured);
             Belief latest = keptShare(lastEighth(minute), minute, loosened(lately));
             Scaling ofLatest = scaling(1 / latest.mean() - 1, latest, 0, false);
+            double latestRatio = Math.max(scaling.ratio(), ofLatest.ratio() + ofLatest.up());
             return new Day(
                     trend,
                     kept,
-                    lately,
                     scaling,
-                    rhythm(
-                            minute,
-                            trend,
-                            atAnchor == null ? 1 / lately.mean() - 1 - trend.ratio() : atAnchor.rhythm.laterExcess()),
-                    Math.max(scaling.ratio, ofLatest.ratio + ofLatest.up),
+                    rhythm(anchor(minute), minute),
+                    rhythm(earlierAnchor(minute), minute),
+                    versions.withholdsGuesses() ? Math.max(latestRatio, unmeasuredRatio(lastEighth(minute), minute)) : latestRatio,
                     anchorVariance,
                     fallsShort,
                     unmeasured);
         });
     }
 
+    private Shares shares(int minute) {
+        return shares.computeIfAbsent(minute, _ -> {
+            Shares everyones = ofAll == null ? null : ofAll.shares(minute);
+            Trend trend = Trend.of(calibration, tallies, minute, everyones == null ? null : everyones.trend);
+            Belief kept = keptShare(MIDNIGHT, minute, everyones == null ? USUAL_KEPT_SHARE : loosened(everyones.kept));
+            double usedShare = 1 / (1 + trend.ratio());
+            Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
+            return new Shares(trend, kept, keptShare(halfway(minute), minute, prior));
+        });
+    }
+
+    /** What a few listeners have lost may lie on a few keys, and so on none of the others. */
+    private Scaling withoutFew(Scaling scaling, int since, int minute) {
+        return versions.withholdsGuesses()
+                ? scaling.doubting(tallies.between(since, minute).shareOfFew())
+                : scaling;
+    }
+
     /** Where many listeners are known to be far past the caps, it is for the tallies to show that a ratio is not too low. */
     private boolean isDoubted(double ratio, int minute) {
-        return (heavyListening.isCommon(anchor(minute)) || heavyListening.isCommon(minute))
-                && isUnconfirmed(ratio, minute);
+        return ((heavyListening.isCommon(anchor(minute)) || heavyListening.isCommon(minute))
+                        && isUnconfirmed(ratio, minute))
+                || (versions.withholdsGuesses() && isBelied(ratio, anchor(minute)) && isBelied(ratio, minute));
+    }
+
+    /** The ratio in use is held back against noise, and may stay far below the measured one. */
+    private boolean isBelied(double ratio, int minute) {
+        return 1 + tallies.through(minute).ratio().mean() > MOST_SHORTFALL * (1 + ratio);
     }
 
     private boolean isUnconfirmed(double ratio, int minute) {
@@ -285,37 +323,59 @@ public final class Estimator {
     /** The ratio in use assumes light listening until the tallies show otherwise. The upper end must not. */
     private double unmeasuredRatio(double ratio, int minute) {
         int anchor = anchor(minute);
+        if (versions.withholdsGuesses()) {
+            double highest = Math.min(tallies.through(anchor).highestRatio(), tallies.through(minute).highestRatio());
+            return beyondUsed(highest, ratio);
+        }
         return isUnconfirmed(ratio, anchor) && isUnconfirmed(ratio, minute) && !heavyListening.isRuledOut(anchor)
                 ? Math.min(MOST_UNMEASURED_RATIO, tallies.highestRatio(anchor))
                 : 0;
     }
 
-    private Rhythm rhythm(int minute, Trend trend, double laterExcess) {
-        Belief early = earlyShare(anchor(minute));
-        double since = 1 + trend.growth().mean();
-        return new Rhythm(
-                new Belief(early.mean() / since, early.variance() / square(since)),
-                square(calibration.stddev(keyIndex, halfway(minute))),
-                laterExcess);
+    /** The same for a part of the day, from everyone's tallies. */
+    private double unmeasuredRatio(int since, int minute) {
+        if (ofAll != null) {
+            return ofAll.unmeasuredRatio(since, minute);
+        }
+        double ofDay = Math.min(tallies.through(anchor(minute)).highestRatio(), tallies.through(minute).highestRatio());
+        double times = Math.min(LATE_OVER_DAY, (minute + 1.0) / Math.max(1, minute - since));
+        double highest = Math.min(tallies.between(since, minute).highestRatio(), times * ofDay);
+        return beyondUsed(highest, 1 / keptBetween(since, minute).mean() - 1);
     }
 
-    private Belief earlyShare(int anchor) {
-        int halfway = halfway(anchor);
-        Belief usual = ofAll == null ? new Belief((halfway + 1.0) / (anchor + 1), 0) : ofAll.earlyShare(anchor);
+    /** Groups have ratios of their own, so one that everyone's tallies confirm must not raise theirs. */
+    private static double beyondUsed(double highest, double used) {
+        return 1 + highest > CONFIRMED * (1 + used) ? Math.min(Math.max(MOST_UNMEASURED_RATIO, 4 * used), highest) : 0;
+    }
+
+    /** The halves' ratios are read at an anchor, so that their noise does not move large keys every minute. */
+    private Rhythm rhythm(int anchor, int minute) {
+        Belief early = shareThrough(halfway(anchor), anchor(minute));
+        double since = 1 + shares(minute).trend.growth().mean();
+        Shares atAnchor = shares(anchor);
+        return new Rhythm(
+                new Belief(early.mean() / since, early.variance() / square(since)),
+                square(calibration.stddev(keyIndex, halfway(anchor))),
+                1 / atAnchor.keptLately.mean() - 1 - atAnchor.trend.ratio());
+    }
+
+    private Belief shareThrough(int earlier, int minute) {
+        Belief usual = ofAll == null ? new Belief((earlier + 1.0) / (minute + 1), 0) : ofAll.shareThrough(earlier, minute);
         return new Belief(usual.mean(), usual.variance() + square(EARLY_SHARE_SPREAD))
-                .given(tallies.shareThrough(halfway, anchor), Trend.TALLY_SURPRISE);
+                .given(tallies.shareThrough(earlier, minute), Trend.TALLY_SURPRISE);
     }
 
     private Scaling scalingBetween(int since, int minute) {
         Belief kept = keptBetween(since, minute);
         double overflow = tallies.overflow(minute, 1 / day(minute).kept.mean() - 1);
-        return scaling(1 / kept.mean() - 1, kept, overflow, day(minute).fallsShort || isFrozen(kept, day(minute).kept))
-                .allowing(day(minute).unmeasuredRatio);
+        boolean frozen = day(minute).fallsShort || isFrozen(kept, day(minute).kept);
+        return withoutFew(scaling(1 / kept.mean() - 1, kept, overflow, frozen), since, minute)
+                .allowing(versions.withholdsGuesses() ? unmeasuredRatio(since, minute) : day(minute).unmeasuredRatio);
     }
 
     private Belief keptBetween(int since, int minute) {
         return keptShare(
-                since, minute, loosened(ofAll == null ? day(minute).keptLately : ofAll.keptBetween(since, minute)));
+                since, minute, loosened(ofAll == null ? shares(minute).keptLately : ofAll.keptBetween(since, minute)));
     }
 
     private Belief keptShare(int since, int minute, Belief prior) {

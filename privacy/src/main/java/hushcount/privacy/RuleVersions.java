@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 2;
+    private static final int NEWEST_ESTIMATOR = 3;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -34,6 +34,16 @@ public record RuleVersions(int capRule, int estimator) {
     /** Under the first estimator, tallies follow a listener only to about four times the points. */
     public boolean talliesHaveTiers() {
         return estimator >= 2;
+    }
+
+    /** Under the first two estimators, a saturated estimate is still shown, and one that may be several times off is not always saturated. */
+    boolean withholdsGuesses() {
+        return estimator >= 3;
+    }
+
+    /** Under the first two estimators, what an anchor minute shows moves every estimate at once. */
+    boolean estimatesGlide() {
+        return estimator >= 3;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */

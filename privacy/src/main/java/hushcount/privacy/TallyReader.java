@@ -32,14 +32,18 @@ final class TallyReader {
     /** Noise that inflates the events must not also make a share look sure, so they are taken this many deviations lower. */
     private static final double CAUTION = 1.5;
 
+    /** A tier that less than this share of the listeners would fill is that of a few, who need not play what the rest do. */
+    private static final double FEW = 0.05;
+
     /**
      * The events of some minutes, in units of the counted tier's stride.
      *
      * @param noise the variance of {@code counted}
      * @param cappedNoiseFactor that of {@code capped}, as a multiple of it
      * @param cappedChance the variance that sampling adds to {@code capped}
+     * @param cappedOfFew the part of {@code capped} that comes from a few very heavy listeners, such as bots
      */
-    record Sample(long counted, double capped, double noise, double cappedNoiseFactor, double cappedChance) {
+    record Sample(long counted, double capped, double cappedOfFew, double noise, double cappedNoiseFactor, double cappedChance) {
         /** Capped events for each counted one. A denominator that may be mere noise gives no sure ratio. */
         Belief ratio() {
             return quotient(capped, counted, noise, cappedNoiseFactor);
@@ -54,6 +58,18 @@ final class TallyReader {
             double variance = square(1 - kept) * (noise + Math.max(0, counted) + 1)
                     + square(kept) * (noise * cappedNoiseFactor + cappedChance);
             return new Belief(counted / events(), variance / square(surelyAll));
+        }
+
+        /** The highest ratio that the noise leaves open. Infinite if the counted events may be mere noise. */
+        double highestRatio() {
+            long surelyCounted = Math.round((double) counted - Interval.Z_95 * Math.sqrt(noise));
+            return surelyCounted < 0
+                    ? Double.POSITIVE_INFINITY
+                    : (Math.max(0, capped) + Interval.Z_95 * Math.sqrt(noise * cappedNoiseFactor)) / (double) Math.max(1, surelyCounted);
+        }
+
+        double shareOfFew() {
+            return cappedOfFew <= 0 ? 0 : cappedOfFew / Math.max(cappedOfFew, capped);
         }
 
         double events() {
@@ -111,7 +127,7 @@ final class TallyReader {
     }
 
     Sample through(int minute) {
-        return sample(tiersAt(minute));
+        return sample(tiersAt(minute), minute);
     }
 
     Sample between(int since, int minute) {
@@ -131,7 +147,7 @@ final class TallyReader {
                         .within(0, whole.mean());
             }
         }
-        return sample(tiers);
+        return sample(tiers, minute);
     }
 
     /**
@@ -230,7 +246,7 @@ final class TallyReader {
         return Math.max(0, tiers[tier].mean()) / rule.capacity(tier);
     }
 
-    private Sample sample(Belief[] tiers) {
+    private Sample sample(Belief[] tiers, int minute) {
         double noise = tiers[COUNTED_TIER].variance();
         double capped = 0;
         double noiseFactor = 0;
@@ -240,7 +256,22 @@ final class TallyReader {
             noiseFactor += square(weight(tier)) * (noise == 0 ? 0 : tiers[tier].variance() / noise);
             chance += square(weight(tier)) * Math.max(0, tiers[tier].mean());
         }
-        return new Sample((long) tiers[COUNTED_TIER].mean(), capped, noise, noiseFactor, chance);
+        return new Sample((long) tiers[COUNTED_TIER].mean(), capped, cappedOfFew(tiers, minute), noise, noiseFactor, chance);
+    }
+
+    /** Those who reach a tier have filled the ones before it, and are about twice as many as would fill it. */
+    private double cappedOfFew(Belief[] tiers, int minute) {
+        Belief[] ofDay = tiersAt(minute);
+        double few = 0;
+        double capped = 0;
+        for (int tier = tiers.length - 1; tier >= FIRST_CAPPED_TIER; tier--) {
+            double listeners = listeners(ofDay, tier);
+            boolean ofFew = tier > FIRST_CAPPED_TIER && listeners < FEW * listeners(ofDay, COUNTED_TIER);
+            double part = ofFew || listeners <= few ? 1 : few / listeners;
+            capped += part * weight(tier) * Math.max(0, tiers[tier].mean());
+            few = ofFew ? Math.max(few, 2 * listeners) : few;
+        }
+        return capped;
     }
 
     private double weight(int tier) {

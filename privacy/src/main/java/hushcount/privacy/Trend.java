@@ -28,6 +28,9 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
     /** How far everyone's capped events for each counted one are expected to be from none. */
     private static final double CAPPED_SPREAD = 0.1;
 
+    /** From version 3 on, a present ratio that would move estimates by less than this share waits for the next anchor. */
+    private static final double SLIGHT = 0.03;
+
     /** The smaller a group is against the noise, the closer it stays to everyone's trend. */
     static Trend of(Calibration calibration, TallyReader tallies, int minute, @Nullable Trend ofAll) {
         int anchor = Estimator.anchor(minute);
@@ -43,26 +46,40 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
         Belief prior = ofAll == null
                 ? new Belief(0, square(CAPPED_SPREAD))
                 : new Belief(ofAll.ratio, square(SPREAD * ofAll.ratio));
-        return new Trend(growth, ratio(tallies, minute, prior), varianceOfChange);
+        return new Trend(growth, ratio(calibration.versions(), tallies, minute, prior), varianceOfChange);
     }
 
     /**
      * A ratio's noise is multiplied by the key's count, so a fresh ratio every minute would make large keys jump. This
      * one glides from the earlier anchor's to the last one's, and yields to the present one only if that clearly differs.
      */
-    private static double ratio(TallyReader tallies, int minute, Belief prior) {
+    private static double ratio(RuleVersions versions, TallyReader tallies, int minute, Belief prior) {
         int anchor = Estimator.anchor(minute);
         Belief earlier = tallies.through(Estimator.earlierAnchor(minute)).ratio();
         Belief latest = tallies.through(anchor).ratio();
         Belief present = tallies.through(minute).ratio();
         double from = Estimator.earlierAnchor(minute) == anchor ? prior.mean() : shrunk(earlier, prior);
         double to = shrunk(latest, prior);
-        // The glide is a span behind. A clear rise between the anchors is taken to go on, which makes up for that.
-        Belief rise = new Belief(to - shrunk(earlier, prior), earlier.variance() + latest.variance());
-        double lag = new Belief(0, 0).given(rise, RISE_SURPRISE).mean();
+        double lag = lag(tallies, anchor, prior);
+        if (versions.estimatesGlide()) {
+            lag = Estimator.glide(lag(tallies, Estimator.earlierAnchor(minute), prior), lag, minute);
+        }
         Belief gliding = new Belief(Math.max(0, from + (to - from) * (minute - anchor) / Tree.ANCHOR_SPAN + lag), 0);
-        return gliding.given(new Belief(shrunk(present, prior), present.variance()), TALLY_SURPRISE)
+        double followed = gliding.given(new Belief(shrunk(present, prior), present.variance()), TALLY_SURPRISE)
                 .mean();
+        if (!versions.estimatesGlide() || Estimator.earlierAnchor(minute) == anchor) {
+            return followed;
+        }
+        double gap = followed - gliding.mean();
+        return gliding.mean() + gap * Math.clamp(Math.abs(gap) / (SLIGHT * (1 + gliding.mean())) - 1, 0, 1);
+    }
+
+    /** The glide is a span behind. A clear rise up to an anchor is taken to go on, which makes up for that. */
+    private static double lag(TallyReader tallies, int anchor, Belief prior) {
+        Belief earlier = tallies.through(Estimator.earlierAnchor(anchor)).ratio();
+        Belief latest = tallies.through(anchor).ratio();
+        Belief rise = new Belief(shrunk(latest, prior) - shrunk(earlier, prior), earlier.variance() + latest.variance());
+        return new Belief(0, 0).given(rise, RISE_SURPRISE).mean();
     }
 
     private static double shrunk(Belief ratio, Belief prior) {

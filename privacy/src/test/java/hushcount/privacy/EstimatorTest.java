@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,6 +20,9 @@ class EstimatorTest {
     private static final int MINUTE = 655;
     private static final Parameters PARAMETERS = Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED));
     private static final Calibration CALIBRATION = Calibration.of(PARAMETERS);
+    /** The second estimator shows an estimate until there is evidence against it, and a guess even then. */
+    private static final RuleVersions SECOND = new RuleVersions(2, 2);
+
     private static final TallyRule RULE = new TallyRule(PARAMETERS, 0);
 
     private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
@@ -31,7 +36,7 @@ class EstimatorTest {
 
     /** These tallies stand still until the present minute, and so does such a key. */
     private static Waypoints steady(long atAnchor) {
-        return new Waypoints(atAnchor, atAnchor);
+        return new Waypoints(atAnchor, atAnchor, atAnchor);
     }
 
     private static double refused(Estimator estimator) {
@@ -47,13 +52,32 @@ class EstimatorTest {
     }
 
     @Test
+    void talliesAreReadOnlyAtTheMinutesThatAreAskedFor() {
+        Set<Integer> read = new HashSet<>();
+        Estimator.Published tallies = (tier, minute) -> {
+            read.add(minute);
+            return tier > 1 ? 0 : 100_000L * (minute + 1);
+        };
+        for (int minute = 1; minute < MINUTES; minute++) {
+            for (int since : new int[] {minute / 10, minute * 2 / 3, minute - 1}) {
+                read.clear();
+                Estimator estimator = new Estimator(CALIBRATION, 0, tallies, (_, _) -> 0).ofGroup(tallies);
+                estimator.total(minute, steady(1000), 1000);
+                assertThat(Estimator.tallyMinutes(minute)).containsAll(read);
+                estimator.change(since, minute, 1000, steady(1000), 1000);
+                assertThat(IntStream.of(since, minute).flatMap(Estimator::tallyMinutes)).containsAll(read);
+            }
+        }
+    }
+
+    @Test
     void aSteadyKeyIsCarriedFromItsAnchorAndScaledUp() {
         assertThat(ofAll.total(MINUTE, steady(1000L), 1150).value()).isCloseTo((long) (1000 * 1.02 * 1.25), within(1L));
     }
 
     @Test
     void aSpikeIsFollowed() {
-        assertThat(ofAll.total(MINUTE, steady(1000L), 20_000).value()).isCloseTo(25_000L, within(30L));
+        assertThat(ofAll.total(MINUTE, steady(1000L), 20_000).value()).isCloseTo(25_000L, within(20L));
     }
 
     @Test
@@ -77,7 +101,7 @@ class EstimatorTest {
                         .map(count ->
                                 exact.total(MINUTE, steady(count / 2), count).value()))
                 .containsExactly(0L, 7L, 8L, 1L << 40);
-        assertThat(exact.change(MINUTE - 1, MINUTE, 100, 700).value()).isEqualTo(600);
+        assertThat(exact.change(MINUTE - 1, MINUTE, 100, steady(100), 700).value()).isEqualTo(600);
     }
 
     @Test
@@ -106,17 +130,21 @@ class EstimatorTest {
         SimulatedDay day = new SimulatedDay(CALIBRATION, eventsPerListener, 1e7);
         assertThat(day.total(MINUTES - 1).value()).isCloseTo(day.raw(MINUTES - 1), withinPercentage(3));
         assertThat(day.total(MINUTES - 1).saturated()).isEqualTo(frozen);
-        for (int since : new int[] {59, 719, 1379}) {
-            assertThat(day.change(since, since + 60).value())
-                    .isCloseTo(day.raw(since + 60) - day.raw(since), withinPercentage(10));
+        SimulatedDay second = new SimulatedDay(Calibration.of(PARAMETERS.withVersions(SECOND)), eventsPerListener, 1e7);
+        for (SimulatedDay each : frozen ? List.of(second) : List.of(second, day)) {
+            for (int since : new int[] {59, 719, 1379}) {
+                assertThat(each.change(since, since + 60).value())
+                        .isCloseTo(each.raw(since + 60) - each.raw(since), withinPercentage(10));
+            }
         }
+        assertThat(day.change(1379, 1439).withheld()).isEqualTo(frozen);
         assertThat(day.change(1379, 1439).saturated()).isEqualTo(frozen);
     }
 
     @ParameterizedTest
     @CsvSource({"2016, 4000, true", "2016, 15000, true", "92, 4000, false", "92, 10000, false"})
     void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(int events, int listeners, boolean flagged) {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), events, listeners);
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(SECOND)), events, listeners);
         Estimate total = day.total(MINUTES - 1);
         assertThat((flagged ? 2 * total.value() : total.high()) < day.raw(MINUTES - 1))
                 .isEqualTo(flagged);
@@ -146,7 +174,7 @@ class EstimatorTest {
     @ParameterizedTest
     @ValueSource(ints = {300, 3000, 25_000})
     void noiseInTheActivityDoesNotFlagASmallAudienceOfLightListeners(int listeners) {
-        Calibration calibration = Calibration.of(Parameters.DEFAULT);
+        Calibration calibration = Calibration.of(Parameters.DEFAULT.withVersions(SECOND));
         Publisher publisher = Fixtures.publisher(calibration);
         // Each draw has keys of its own, and so noise of its own.
         IntFunction<Estimator.Published> activity = draw -> (position, minute) -> {
@@ -166,13 +194,13 @@ class EstimatorTest {
         int index = Tallies.indexOf(Tallies.ALL_COUNTED, 0);
         Estimator.Published tallies =
                 (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
-        Estimator estimator = new Estimator(CALIBRATION, 0, tallies, (_, _) -> 0);
+        Estimator estimator = new Estimator(Calibration.of(PARAMETERS.withVersions(SECOND)), 0, tallies, (_, _) -> 0);
         assertThat(estimator.total(MINUTE, steady(100), 100).saturated()).isEqualTo(flagged);
     }
 
     @Test
     void theUpperEndDoesNotAllowForHeavyListeningThatTheActivityRulesOut() {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 92, 8000);
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(SECOND)), 92, 8000);
         assertThat(day.total(MINUTES - 1).high()).isBetween(day.raw(MINUTES - 1), 3 * day.raw(MINUTES - 1));
     }
 
@@ -192,11 +220,16 @@ class EstimatorTest {
         for (int[] when : hoursAndMinute) {
             SimulatedDay.Reading key = day.playedOnly(when[0], when[1], 0.01, when[2]);
             Estimate estimate = key.estimate();
-            assertThat(estimate.saturated()).isFalse();
+            if (estimate.withheld()) {
+                // Only where most events are refused, for a key that may have lost none, or has a handful counted.
+                assertThat(events >= 600 && (when[0] == 0 || listeners <= 200)).isTrue();
+                continue;
+            }
             assertThat(key.raw())
                     .as("from %d to %d", when[0], when[1])
                     .isBetween(estimate.low(Interval.ofRow(0, 0)), estimate.high());
-            assertThat(estimate.high()).isLessThan((when[0] > 0 ? 2 : 7) * key.raw());
+            long noise = when[0] > 0 ? 0 : Math.round(Interval.Z_95 * Math.sqrt(estimate.variance()));
+            assertThat(estimate.high()).isLessThan(2 * key.raw() + noise);
         }
     }
 

@@ -19,9 +19,9 @@ class FirstEstimatorTest {
     void everyEstimateIsTheReleasedOne() {
         long hash = 0;
         for (double pace = 1; pace < 1e6; pace *= 4) {
-            long[][] everyones = {series(pace, 20_000), series(pace / 3, 20_000)};
-            long[][] groups = {series(pace / 5, 7000), series(pace / 10, 7000)};
-            long[] key = series(pace / 50, 200);
+            long[][] everyones = {Fixtures.roughSeries(random, pace, 20_000), Fixtures.roughSeries(random, pace / 3, 20_000)};
+            long[][] groups = {Fixtures.roughSeries(random, pace / 5, 7000), Fixtures.roughSeries(random, pace / 10, 7000)};
+            long[] key = Fixtures.roughSeries(random, pace / 50, 200);
             Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
             Estimator ofGroup = ofAll.ofGroup((tier, minute) -> groups[tier][minute]);
             for (int minute = 0; minute < MINUTES; minute++) {
@@ -43,15 +43,5 @@ class FirstEstimatorTest {
         assertThat(heavy.change(1199, 1259).saturated()).isTrue();
         assertThat(new SimulatedDay(FIRST, 92, 1e6).total(MINUTES - 1).saturated())
                 .isFalse();
-    }
-
-    private long[] series(double perMinute, double noise) {
-        long[] series = new long[MINUTES];
-        double total = 0;
-        for (int minute = 0; minute < MINUTES; minute++) {
-            total += perMinute * random.nextDouble(2);
-            series[minute] = Math.round(total + noise * random.nextDouble(-1, 1));
-        }
-        return series;
     }
 }

@@ -4,6 +4,7 @@ import static hushcount.privacy.Tree.MINUTES;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 
 final class Fixtures {
     static final DaySecret SECRET = new DaySecret("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f");
@@ -36,6 +37,17 @@ final class Fixtures {
     static long[] published(Publisher publisher, byte[] key, long[] counts) {
         publisher.publishSeries(key, 0, key.length, 0, MINUTES - 1, counts);
         return counts;
+    }
+
+    /** Running totals at an uneven pace, with noise that depends on no mechanism. */
+    static long[] roughSeries(SplittableRandom random, double perMinute, double noise) {
+        long[] series = new long[MINUTES];
+        double total = 0;
+        for (int minute = 0; minute < MINUTES; minute++) {
+            total += perMinute * random.nextDouble(2);
+            series[minute] = Math.round(total + noise * random.nextDouble(-1, 1));
+        }
+        return series;
     }
 
     /** The squared norm of the tree's measurements of counts by minute, from their definition. */

@@ -19,6 +19,8 @@ final class SimulatedDay {
 
     private final long[] all = new long[MINUTES];
     private final long[] counted = new long[MINUTES];
+    private final long[] allLooped = new long[MINUTES];
+    private final long[] countedLooped = new long[MINUTES];
     private final double scale;
     private final Publisher publisher;
     private final long[] raw;
@@ -30,11 +32,19 @@ final class SimulatedDay {
     }
 
     SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample) {
+        this(calibration, meanEvents, listeners, sample, 0, 0, 0);
+    }
+
+    /**
+     * @param draw decides the listeners and the noise
+     * @param bots so many more of the sample play one key in a loop
+     */
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample, int draw, int bots, int loops) {
         List<byte[]> tallyKeys = Tallies.keys(calibration.parameters(), 0, List.of());
         Additions additions = new Additions();
         long[][] tallies = Arrays.copyOf(additions.tallies, tallyKeys.size());
         long[][] activity = additions.activity;
-        SplittableRandom random = new SplittableRandom(1);
+        SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
         for (int listener = 0; listener < sample; listener++) {
             Arrays.fill(admission.capStates, 0);
@@ -48,7 +58,17 @@ final class SimulatedDay {
                 counted[minute] += additions.offer(admission, minute, random.nextLong(), hash);
             }
         }
-        publisher = new Publisher(new DayPlan(Fixtures.DAY, calibration, Fixtures.SECRET));
+        for (int bot = 0; bot < bots; bot++) {
+            Arrays.fill(admission.capStates, 0);
+            admission.keyStates[0] = 0;
+            long hash = random.nextLong();
+            for (long play = 0; play < loops; play++) {
+                int minute = (int) (play * MINUTES / loops);
+                allLooped[minute]++;
+                countedLooped[minute] += additions.offer(admission, minute, random.nextLong(), hash);
+            }
+        }
+        publisher = new Publisher(new DayPlan(Fixtures.DAY + draw, calibration, Fixtures.SECRET));
         scale = listeners / sample;
         raw = running(all, scale * KEY_SHARE);
         counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
@@ -83,20 +103,46 @@ final class SimulatedDay {
 
     record Reading(long raw, Estimate estimate) {}
 
+    /** One key's running totals. */
+    final class Key {
+        private final long[] raws;
+        private final long[] values;
+
+        private Key(long[] raws, long[] exact) {
+            this.raws = raws;
+            values = Fixtures.published(publisher, Fixtures.key(2), exact);
+        }
+
+        Reading at(int minute) {
+            return new Reading(
+                    raws[minute], estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
+        }
+
+        Reading between(int since, int minute) {
+            return new Reading(
+                    raws[minute] - raws[since], estimator.change(since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
+        }
+    }
+
     /** A key that has this share of the events from one hour up to another, and no others. */
-    Reading playedOnly(int fromHour, int toHour, double share, int minute) {
+    Key playedOnly(int fromHour, int toHour, double share) {
         Function<long[], long[]> ofKey = events -> running(
                 IntStream.range(0, MINUTES)
                         .mapToLong(at -> at / 60 >= fromHour && at / 60 < toHour ? events[at] : 0)
                         .toArray(),
                 scale * share);
-        long[] values = Fixtures.published(publisher, Fixtures.key(2), ofKey.apply(counted));
-        return new Reading(
-                ofKey.apply(all)[minute],
-                estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
+        return new Key(ofKey.apply(all), ofKey.apply(counted));
+    }
+
+    Reading playedOnly(int fromHour, int toHour, double share, int minute) {
+        return playedOnly(fromHour, toHour, share).at(minute);
+    }
+
+    Key looped() {
+        return new Key(running(allLooped, scale), running(countedLooped, scale));
     }
 
     Estimate change(int since, int minute) {
-        return estimator.change(since, minute, counts[since], counts[minute]);
+        return estimator.change(since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 }

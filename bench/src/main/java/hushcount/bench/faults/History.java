@@ -91,6 +91,9 @@ final class History {
         /** A number that the answer left out. */
         static final long NONE = Long.MIN_VALUE;
 
+        /** An estimate that is saturated and null. */
+        static final long WITHHELD = NONE + 1;
+
         static Row of(int minute, int key, JsonNode row, boolean listed) {
             return new Row(
                     minute,
@@ -99,7 +102,7 @@ final class History {
                     row.hasNonNull("stddev") ? row.required("stddev").asDouble() : NONE,
                     number(row, "low"),
                     number(row, "high"),
-                    number(row, "estimate"),
+                    row.path("saturated").asBoolean(false) && !row.hasNonNull("estimate") ? WITHHELD : number(row, "estimate"),
                     listed);
         }
 

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** What analysts would read of a trial's keys, from the product's own noise, listing and estimates. One per thread. */
 public final class Releases {
+    /** Stands for an estimate that readers get as null. It is within 10% of no raw count. */
+    static final long WITHHELD = -1;
+
     private final Trial trial;
     private final TallySource tallySource;
     private final int groups;
@@ -143,7 +146,8 @@ public final class Releases {
         }
         Estimator estimator = estimatorFor(group);
         for (int minute = first; minute < MINUTES; minute++) {
-            estimates[minute] = total(estimator, minute).value();
+            Estimate estimate = total(estimator, minute);
+            estimates[minute] = estimate.withheld() ? WITHHELD : estimate.value();
         }
         return estimates;
     }
@@ -155,12 +159,15 @@ public final class Releases {
 
     /** The estimate of its change. */
     public Estimate change(KeyDay key, int since, int minute) {
-        return estimatorFor(key.group()).change(since, minute, counts[since], counts[minute]);
+        return estimatorFor(key.group()).change(since, minute, counts[since], waypoints(minute), counts[minute]);
     }
 
     private Estimate total(Estimator estimator, int minute) {
-        return estimator.total(
-                minute, Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]), counts[minute]);
+        return estimator.total(minute, waypoints(minute), counts[minute]);
+    }
+
+    private Waypoints waypoints(int minute) {
+        return Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]);
     }
 
     private Estimator estimatorFor(int groupOfKey) {

@@ -61,8 +61,8 @@ record TerminalRows(List<JsonNode> rows) {
         }
         if (rows.stream().anyMatch(row -> isSaturated(row, "") || isSaturated(row, "change_"))) {
             notes.add(
-                    "The caps refused nearly all events, so estimates are saturated: they are guesses, and may be far too"
-                            + " low. Ask the operator for larger caps.");
+                    "A saturated estimate could be several times off: the caps refused nearly all events, or there are too few"
+                            + " to measure how many. Ask the operator for larger caps or a larger estimate.share.");
         }
         if (rows.stream().anyMatch(row -> row.has("moved"))) {
             notes.add(

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Caps refuse half of one region's events, none of another's and nearly all of a third's. Estimates must restore them. */
+/** Caps refuse half of one region's events, none of another's and nearly all of a third's. Estimates must restore the first two, and give no number for the third. */
 @ExtendWith(FixedSecrets.class)
 class EstimatesIT {
     private static final Instant START = Instant.parse("2026-03-06T05:10:00Z");
@@ -98,10 +98,13 @@ class EstimatesIT {
             assertThat(sweden.at("/rows/2/estimate").isNull()).isTrue();
 
             JsonNode heavy = analyst.read("/v1/counts?track=loop&region=BR").require();
-            assertThat(heavy.required("estimate").asLong())
-                    .isCloseTo(HEAVY_LISTENERS * HEAVY_PLAYS, withinPercentage(15));
             assertThat(heavy.required("saturated").asBoolean()).isTrue();
-            assertThat(heavy.required("estimate_high").isNull()).isTrue();
+            assertThat(Stream.of("estimate", "estimate_high", "refused_percent")).allMatch(column -> heavy.required(column).isNull());
+            assertThat(heavy.required("estimate_low")).isEqualTo(heavy.required("low"));
+            List<Map<String, String>> withHeavy = List.of(Map.of("track", "t0", "region", "SE"), Map.of("track", "loop", "region", "BR"));
+            JsonNode sum = analyst.query("/v1/counts", Map.of("keys", withHeavy)).require().required("sum");
+            assertThat(sum.required("saturated").asBoolean()).isTrue();
+            assertThat(sum.required("estimate").isNull()).isTrue();
         }
     }
 

@@ -110,12 +110,12 @@ final class DayFigures {
                 estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));
     }
 
-    Figure change(int key, int since, int minute, long before, long count) {
+    Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
         return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
                 estimators.isEmpty()
                         ? null
-                        : estimators.get(key).change(since - midnight, minute - midnight, before, count));
+                        : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */

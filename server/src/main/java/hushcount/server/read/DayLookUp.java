@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.privacy.Waypoints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +30,11 @@ final class DayLookUp {
         Long count = counts.count(key, minute);
         return count == null
                 ? null
-                : figures.total(key, minute, figures.waypoints(minute, at -> counts.count(key, at)), count);
+                : figures.total(key, minute, waypoints(key, minute), count);
+    }
+
+    private Waypoints waypoints(int key, int minute) {
+        return figures.waypoints(minute, at -> counts.count(key, at));
     }
 
     /** As {@link Reading#rise}. */
@@ -51,6 +56,6 @@ final class DayLookUp {
         }
         Long before = counts.count(key, since);
         Long count = counts.count(key, minute);
-        return before == null || count == null ? null : figures.change(key, since, minute, before, count);
+        return before == null || count == null ? null : figures.change(key, since, minute, before, waypoints(key, minute), count);
     }
 }

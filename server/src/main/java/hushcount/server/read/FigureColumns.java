@@ -79,10 +79,10 @@ final class FigureColumns {
             cells[first + 3] = figure.count().high();
             Estimate estimate = figure.estimate();
             if (estimates && estimate != null) {
-                cells[ofEstimate] = estimate.value();
+                cells[ofEstimate] = estimate.withheld() ? null : estimate.value();
                 cells[ofEstimate + 1] = estimate.low(figure.count());
                 cells[ofEstimate + 2] = estimate.saturated() ? null : estimate.high();
-                cells[ofEstimate + 3] = estimate.refusedPercent();
+                cells[ofEstimate + 3] = estimate.withheld() ? null : estimate.refusedPercent();
                 cells[ofEstimate + 4] = estimate.saturated();
             }
         }

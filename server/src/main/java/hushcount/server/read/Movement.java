@@ -8,8 +8,9 @@ import hushcount.privacy.Normal;
  * The events of one period less those of an earlier one: raw events if both have estimates, else counted ones.
  *
  * @param stddev of noise and bias together; infinite if an estimate is saturated
+ * @param withheld whether an estimate is, and so this too
  */
-record Movement(long earlier, long later, double stddev) {
+record Movement(long earlier, long later, double stddev, boolean withheld) {
     /**
      * The two biases are taken as independent. Much of a key's is the same in both periods, so that errs towards "not moved".
      *
@@ -20,7 +21,7 @@ record Movement(long earlier, long later, double stddev) {
         Estimate after = later.estimate();
         if (before == null || after == null) {
             double noise = noise(earlier.count().stddev(), later.count().stddev(), correlation);
-            return new Movement(earlier.count().count(), later.count().count(), noise);
+            return new Movement(earlier.count().count(), later.count().count(), noise, false);
         }
         double noise = noise(Math.sqrt(before.variance()), Math.sqrt(after.variance()), correlation);
         double bias = after.value() > before.value()
@@ -31,7 +32,8 @@ record Movement(long earlier, long later, double stddev) {
                 after.value(),
                 before.saturated() || after.saturated()
                         ? Double.POSITIVE_INFINITY
-                        : Math.hypot(noise, bias / Interval.Z_95));
+                        : Math.hypot(noise, bias / Interval.Z_95),
+ before.withheld() || after.withheld());
     }
 
     private static double noise(double first, double second, double correlation) {

@@ -35,7 +35,7 @@ final class Movers {
     /** A row's movement, and its places in the lists that rank it. */
     static final int HEAP_BYTES_PER_ROW = 100;
 
-    /** @param movement null unless it has a change in both periods */
+    /** @param movement null unless it has a change in both periods, and no estimate is withheld */
     private record Mover(
             Supplier<List<? extends @Nullable String>> labels,
             @Nullable Movement movement,
@@ -127,7 +127,7 @@ final class Movers {
             return new Mover(labels, null, 1);
         }
         Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
-        return new Mover(labels, movement, movement.pValue());
+        return new Mover(labels, movement.withheld() ? null : movement, movement.pValue());
     }
 
     private static double largestPValueOfAMover(double[] sorted) {

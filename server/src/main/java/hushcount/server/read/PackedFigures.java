@@ -11,7 +11,8 @@ final class PackedFigures {
 
     private static final int PRESENT = 1;
     private static final int ESTIMATED = 2;
-    private static final int SATURATED = 4;
+    private static final int UNBOUNDED = 4;
+    private static final int WITHHOLDS_GUESS = 8;
 
     private final ByteBuffer packed;
 
@@ -26,7 +27,7 @@ final class PackedFigures {
         Interval count = figure.count();
         Estimate estimate = figure.estimate();
         packed.position(position * BYTES_EACH)
-                .put((byte) (PRESENT | (estimate == null ? 0 : ESTIMATED | (estimate.saturated() ? SATURATED : 0))))
+                .put((byte) (PRESENT | (estimate == null ? 0 : flagsOf(estimate))))
                 .putLong(count.count())
                 .putDouble(count.stddev())
                 .putLong(count.high() - count.count());
@@ -40,6 +41,10 @@ final class PackedFigures {
                     .putDouble(estimate.refusedShare())
                     .putDouble(estimate.weight());
         }
+    }
+
+    private static int flagsOf(Estimate estimate) {
+        return ESTIMATED | (estimate.unbounded() ? UNBOUNDED : 0) | (estimate.withholdsGuess() ? WITHHOLDS_GUESS : 0);
     }
 
     @Nullable
@@ -63,6 +68,6 @@ final class PackedFigures {
                                 new Estimate.UpperEnd(packed.getDouble(), packed.getDouble()),
                                 packed.getDouble(),
                                 packed.getDouble(),
-                                (flags & SATURATED) != 0));
+                                (flags & UNBOUNDED) != 0, (flags & WITHHOLDS_GUESS) != 0));
     }
 }

@@ -27,12 +27,12 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
     private static final int BYTES_PER_KEY = 120;
     /** In this day's encoding, in its shard's question, and in the message. */
     private static final int COPIES_OF_KEY = 4;
-    /** A minute comes with two earlier ones for its estimate, each in the answer and then decoded. */
-    private static final int BYTES_PER_KEY_MINUTE = 40;
+    /** A minute comes with three earlier ones for its estimate, each in the answer and then decoded. */
+    private static final int BYTES_PER_KEY_MINUTE = 54;
 
     private static final int TALLIES_PER_GROUP = 6;
-    /** A group's tallies at five minutes, and all that its estimator works out from them. */
-    private static final int BYTES_PER_GROUP_MINUTE = 1600;
+    /** A group's tallies at eight minutes, and all that its estimator works out from them. */
+    private static final int BYTES_PER_GROUP_MINUTE = 3000;
 
     private static final int BYTES_PER_GROUP = 3000;
 

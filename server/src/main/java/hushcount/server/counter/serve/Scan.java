@@ -92,6 +92,7 @@ record Scan(
                 .writeSignedVarint(row.count())
                 .writeSignedVarint(row.earlier())
                 .writeBoolean(row.hiddenEarlier());
+        writeOptional(out, row.waypoints().earlierHalfway());
         writeOptional(out, row.waypoints().halfway());
         writeOptional(out, row.waypoints().anchor());
     }
@@ -113,6 +114,6 @@ record Scan(
                 in.readSignedVarint(),
                 in.readSignedVarint(),
                 in.readBoolean(),
-                new Waypoints(readOptional(in), readOptional(in)));
+                new Waypoints(readOptional(in), readOptional(in), readOptional(in)));
     }
 }
