@@ -158,7 +158,8 @@ function showReadout({ cursor, over }) {
     el("p", {}, `${label} UTC`),
     count && entry(unfinished ? "So far" : "Published", `${formatNumber(count.value)} ${formatMargin(count)}`),
     count && !standsClear(count) && el("p", { className: "unclear" }, "Cannot be told from zero"),
-    estimate && entry("Estimate", `${estimate.withheld ? "Unknown" : formatNumber(estimate.value)} (${formatRange(estimate)})`),
+    estimate &&
+      entry("Estimate", `${estimate.withheld ? "Unknown" : formatNumber(estimate.value)} (${formatRange(estimate)})`),
     yesterdayText !== undefined && entry("Day before", yesterdayText),
   );
   const left = over.offsetLeft + (cursor.left ?? 0);

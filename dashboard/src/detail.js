@@ -135,7 +135,9 @@ function lastHourTile(row) {
   if (!figure) return undefined;
   const name = row.missing_minutes ? `Last ${formatLength(HOUR - row.missing_minutes)} published` : "Last hour";
   const clear = standsClear(figure) && !estimate?.saturated;
-  const note = estimate ? `${estimate.withheld ? "after caps" : "estimated"}, ${formatRange(estimate)}` : formatMargin(figure) + (clear ? "" : ", may be zero");
+  const note = estimate
+    ? `${estimate.withheld ? "after caps" : "estimated"}, ${formatRange(estimate)}`
+    : formatMargin(figure) + (clear ? "" : ", may be zero");
   return tile(name, formatChange(figure.value), note, clear ? "" : "muted");
 }
 

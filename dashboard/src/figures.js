@@ -45,7 +45,15 @@ export function estimateOf(row, column) {
   if (typeof value !== "number") return { ...counted, high: Infinity, refusedShare: NaN, saturated, withheld: true };
   const refusedShare = Number(refused) / 100;
   const stddev = counted.stddev / Math.max(LEAST_SHARE, 1 - refusedShare);
-  return /** @type {Estimate} */ ({ value, stddev, low, high: high ?? Infinity, refusedShare, saturated, withheld: false });
+  return /** @type {Estimate} */ ({
+    value,
+    stddev,
+    low,
+    high: high ?? Infinity,
+    refusedShare,
+    saturated,
+    withheld: false,
+  });
 }
 
 /** @param {Estimate} estimate */

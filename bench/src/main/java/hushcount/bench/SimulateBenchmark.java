@@ -62,6 +62,9 @@ final class SimulateBenchmark implements Callable<Integer> {
     @Option(names = "--relayed", description = "Without --nodes, the small clusters have several cells.")
     boolean relayed;
 
+    @Option(names = "--exact", description = "Without --nodes or --relayed, the counts are exact, so estimates are given.")
+    boolean exact;
+
     @Option(names = "--seed", description = "The first seed.")
     long seed;
 
@@ -109,7 +112,7 @@ final class SimulateBenchmark implements Callable<Integer> {
 
     private Scenario scenario(long number) {
         if (nodes == null) {
-            return relayed ? Scenario.relayed(number) : Scenario.of(number);
+            return relayed ? Scenario.relayed(number) : exact ? Scenario.exact(number) : Scenario.of(number);
         }
         Fleet fleet = new Fleet(nodes, cellSize, producers, rate * nodes, Duration.ofMillis(batchMillis), incidents);
         return Scenario.of(number, fleet, Duration.ofMinutes(minutes), faults);

@@ -33,7 +33,7 @@ class EstimateStabilityTest {
         }
     }
 
-    /** Where the caps refuse nothing, scaling up can only do harm: 3% of the raw count is allowed for that, and 5% on a large key's worst swing. */
+    /** Where the caps refuse nothing, scaling up can only do harm: 1% of the raw count is allowed for that, and 5% on a large key's worst swing. */
     @ParameterizedTest
     @CsvSource({
         "20000, 0",
@@ -77,8 +77,7 @@ class EstimateStabilityTest {
             ofScaledCount.add(scaled, raw, raw);
             ofEstimate.add(estimates, raw, raw);
         }
-System.out.printf("STAB %d %.1f err %.3f (%.4f) sq %.3f %.3f worst %.3f %.3f%n",listeners,cappedPerCountedAtMidnight,ofEstimate.errors/ofCount.errors,(ofEstimate.errors-ofCount.errors)/(DAYS*MINUTES*(double)raw[720]),ofEstimate.squaredSwings/ofCount.squaredSwings,ofEstimate.squaredSwings/ofScaledCount.squaredSwings,ofEstimate.worstSwing/ofCount.worstSwing,ofEstimate.worstSwing/ofScaledCount.worstSwing);
-        double allowance = cappedPerCountedAtMidnight == 0 ? 0.03 * DAYS * MINUTES * (double) raw[MINUTES / 2] : 0;
+        double allowance = cappedPerCountedAtMidnight == 0 ? 0.01 * DAYS * MINUTES * (double) raw[MINUTES / 2] : 0;
         assertThat(ofEstimate.errors).isLessThan(ofCount.errors + allowance);
         // A large key's own noise is less than that of its group's pace, so nothing can smooth it.
         Misses limit = listeners < LISTENERS_OF_LARGE_KEY ? ofCount : ofScaledCount;

@@ -56,19 +56,24 @@ public record Scenario(
 
     /** A small cluster with a hard life. Most pass a midnight. */
     public static Scenario of(long seed) {
-        return small(seed, List.of(3, 3, 3, 3, 4, 4, 5, 6), "");
+        return small(seed, List.of(3, 3, 3, 3, 4, 4, 5, 6), SETTINGS, "");
+    }
+
+    /** The same with next to no noise. Only then do so few listeners get estimates that are not null. */
+    public static Scenario exact(long seed) {
+        return small(seed, List.of(3, 4, 5), List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"), "");
     }
 
     /** The same with two or three cells. In some, each node is a head of its cell. */
     public static Scenario relayed(long seed) {
-        return seed % 2 == 0 ? small(seed, List.of(6, 7, 9), cells(3)) : small(seed, List.of(9, 10), cells(5));
+        return seed % 2 == 0 ? small(seed, List.of(6, 7, 9), SETTINGS, cells(3)) : small(seed, List.of(9, 10), SETTINGS, cells(5));
     }
 
     private static String cells(int size) {
         return "[cluster]\ncell_size = " + size + "\n";
     }
 
-    private static Scenario small(long seed, List<Integer> sizes, String moreSettings) {
+    private static Scenario small(long seed, List<Integer> sizes, List<String> settings, String moreSettings) {
         SplittableRandom random = new SplittableRandom(seed);
         boolean testClock = random.nextInt(3) > 0;
         int nodes = World.pick(random, sizes);
@@ -81,7 +86,7 @@ public record Scenario(
                 random.nextInt(2, 7),
                 testClock,
                 MIDNIGHT.minusSeconds(random.nextInt(10, testClock ? 400 : 100)),
-                World.pick(random, SETTINGS) + moreSettings,
+                World.pick(random, settings) + moreSettings,
                 random.nextInt(4) == 0 ? 48L << 20 : 4L << 30,
                 1L << random.nextInt(11, 16),
                 2,

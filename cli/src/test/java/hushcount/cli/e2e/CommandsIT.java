@@ -3,7 +3,6 @@ package hushcount.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
@@ -206,9 +205,8 @@ class CommandsIT {
         assertThat(moves)
                 .extracting(row -> row.get("track").asString() + " " + row.get("moved"))
                 .containsExactly(ODD_TRACK + " true", "a;b true", "unplayed false");
-        // Movements are estimates, and the day's secret decides whether the tallies sample the one capped play.
-        assertThat(moves.get(0).get("movement").asLong()).isCloseTo(-5000, withinPercentage(5));
-        assertThat(moves.get(1).get("movement").asLong()).isCloseTo(300, withinPercentage(5));
+        // Movements are estimates. Under this class's secrets the tallies do not sample the one capped play.
+        assertThat(moves).extracting(row -> row.get("movement").asLong()).containsExactly(-5000L, 300L, 0L);
         assertThat(analyst.run("export", "--from", "2026-03-06", "--every", "2m", "--format", "csv", "--out", "ends")
                         .ok()
                         .lines())

@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Waypoints;
@@ -24,11 +25,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Keys that are played at a steady rate and listed from the start unless a test says otherwise, under the real noise. */
 final class StagedCounters implements CounterReader {
     private static final int PAGE_ROWS = 1000;
+
+    /** An audience that is large enough to get estimates, and has nothing refused. */
+    private static final long TALLIED_A_MINUTE = 100_000;
 
     final AtomicInteger callsUntilFailure = new AtomicInteger(Integer.MAX_VALUE);
     private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
@@ -83,7 +88,13 @@ final class StagedCounters implements CounterReader {
         int ofDay = Minutes.ofDay(minute);
         Surge surge = surges.getOrDefault(key, new Surge(0, 0));
         long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
-        return publisher.publish(key, 0, key.length, ofDay, playsAMinute.getOrDefault(key, 0L) * (ofDay + 1) + extra);
+        long perMinute = playsAMinute.getOrDefault(key, isEveryonesCountedTally(key) ? TALLIED_A_MINUTE : 0);
+        return publisher.publish(key, 0, key.length, ofDay, perMinute * (ofDay + 1) + extra);
+    }
+
+    private static boolean isEveryonesCountedTally(byte[] key) {
+        return IntStream.range(0, Parameters.MAX_KEYS)
+                .anyMatch(owner -> KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.ALL_COUNTED, owner));
     }
 
     @Override
