@@ -67,3 +67,17 @@ These await a second reader.
 | `HeldRequestTest` (H21) | It expects the 429 within the same 8 s. No node could have given it the memory in time. |
 | `CellPlannerTest`, `PlannerTest`, `polling-storm.patch` (H22) | Clusters of 66 to 250 nodes name a cell size, since they no longer get cells unasked. |
 | `KnownLimitsTest` (H19) | The slow election moved to `SlowVoteTest`, with the same delay and limit. |
+
+## Changed with version 3 of the estimator
+
+The model that made these changes lists them. They are not yet checked by another.
+
+| Test | Change |
+|---|---|
+| `EstimatorTest` | A spike is within 20 again. A morning key's upper end is under twice its raw count plus its noise, where it was seven times; where most events are refused it may be null instead. Four tests of when a small audience is *not* flagged, and the values of frozen hours, now run under version 2, since version 3 flags them on purpose. |
+| `EstimateStabilityTest` | Needless scaling may cost 1%, where it was 3%. The three large keys are still held to a scaled count, one with 5% more: they have 1.04, 1.07 and 1.09 times the count's worst swing. An estimate that follows a large key each minute scales its noise too. A higher bar for following a key changed nothing. |
+| `AdviceTest`, `CommandsIT` | The recommendation scores twice the frozen caps again, and movements are exact again. |
+| `EstimatesIT` | A saturated estimate must be null, where it had to be within 15%. |
+| `HeavyDayTest` | The whole day must lie in the plan's range. The margin of 20% holds unless the plan says that it cannot tell. |
+| `StagedCounters`, two of the dashboard's files | Their audiences would get no estimates, so the first has tallies, and the others an epsilon of 500. The default budget's wording is checked in `names.test.js`. |
+| The fault checker, `estimate-changes.patch` | An estimate may be null if it is saturated. The simulation looks for the planted bug with `--exact`, and catches it on seed 0. |

@@ -5,8 +5,9 @@ import { alter, download, follow, PHONE, saturated, shows, spelt, startDashboard
 
 const HOSTILE = `=<img src=x onerror="document.title='run'">&region=US#token=x \u202e${"long".repeat(100)}`;
 
+// So few listeners need a large budget to get estimates.
 const { cluster, open } = await startDashboard(
-  `caps.points = 120\n[[rollups]]\nkey = ["track"]\nshare = 0.4`,
+  `privacy.epsilon = 500\nestimate = {share = 0.4, by = []}\ncaps.points = 120\n[[rollups]]\nkey = ["track"]\nshare = 0.4`,
   "2026-03-05T00:00:00Z",
 );
 
@@ -18,7 +19,7 @@ test("asks for a token, and waits for the first release", async () => {
   await shows(page, "#delay", "Nothing is published yet");
   await cluster.advanceTo("2026-03-05T23:58:00Z");
   await shows(page, "#no-rows", "Nothing is listed yet");
-  await shows(page, "#budget", /ε = 2 a day.*7\.39 times.*1 in 1 billion/);
+  await shows(page, "#budget", /ε = 500 a day/);
   await page.getByRole("button", { name: "Sign out" }).click();
   await page.getByLabel("Analyst token").waitFor();
 });

@@ -101,3 +101,9 @@ test("fits a long artist on a phone", async () => {
   await shows(page, "#key-details", LONG_ARTIST);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width);
 });
+
+test("states the default budget, and gives so small an audience no estimate", async () => {
+  const page = await open({});
+  await shows(page, "#budget", /ε = 2 a day.*7\.39 times.*1 in 1 billion/);
+  await shows(page, "#figures", /Estimate before capsUnknownsaturated/);
+});

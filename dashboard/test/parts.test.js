@@ -3,8 +3,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { alter, download, follow, saturated, shows, spelt, startDashboard } from "./browser.js";
 
+// So few listeners need a large budget to get estimates.
 const { cluster, open } = await startDashboard(
-  `caps.points = 120\n[privacy]\nlookups = "listed"`,
+  `caps.points = 120\nestimate = {share = 0.4, by = []}\n[privacy]\nepsilon = 500\nlookups = "listed"`,
   "2026-03-05T23:57:00Z",
 );
 await cluster.play(3000, { track: "Duet", region: "US", time: "2026-03-05T23:57:00Z" });

@@ -538,7 +538,7 @@ components:
         estimate_low: {description: "With estimate_high, a 95% interval for the raw count that allows for noise and bias.", type: [integer, "null"]}
         estimate_high: {description: Null also if the estimate is saturated., type: [integer, "null"]}
         refused_percent: {description: "The private share of events that the caps refused, in the key's group.", type: [integer, "null"]}
-        saturated: {description: "Too few events were counted or followed: the estimate is a guess with no upper bound.", type: [boolean, "null"]}
+        saturated: {description: "The estimate could be several times off, and has no upper bound. From estimator_version 3 on, it and refused_percent are null.", type: [boolean, "null"]}
         change: {type: [integer, "null"]}
         change_stddev: {type: [number, "null"]}
         change_low: {type: [integer, "null"]}

@@ -96,6 +96,15 @@ class EstimateErrorsTest {
     }
 
     @Test
+    @KnownBug(ids = "A24", shownBy = UNFLAGGED)
+    void someBotsLeaveTheOtherKeysInTheirIntervals() {
+        Stream<Reading> readings = totals(botDay(100, 1000).playedOnly(0, 24, 0.01));
+        assertThat(readings.filter(key -> !key.estimate().withheld() && isOutsideItsInterval(key)).count())
+                .as(UNFLAGGED)
+                .isLessThan(minutes().count() / 10);
+    }
+
+    @Test
     void aKeyThatManyBotsLoopIsFlagged() {
         assertCloseOrFlagged(botDay(40, 30_000).looped().at(LAST));
     }

@@ -33,7 +33,7 @@ final class EstimateScore {
 
         void add(Estimate estimate, long raw, double weight) {
             all += weight;
-            right += 10 * Math.abs(estimate.value() - raw) <= raw ? weight : 0;
+            right += !estimate.withheld() && 10 * Math.abs(estimate.value() - raw) <= raw ? weight : 0;
             if (!estimate.saturated()) {
                 long low = estimate.low(Interval.ofRow(estimate.value(), 0));
                 bounded += weight;
@@ -70,6 +70,7 @@ final class EstimateScore {
     /** By hour, over the keys that are large by the day's end. */
     private final double[] raws = new double[HOURS];
 
+    private final double[] rawsOfShown = new double[HOURS];
     private final double[] counts = new double[HOURS];
     private final double[] estimates = new double[HOURS];
 
@@ -102,7 +103,10 @@ final class EstimateScore {
                 largeHours.add(estimate, events, key.weight());
                 raws[hour] += (double) events;
                 counts[hour] += (double) (releases.counts()[since + HOUR] - releases.counts()[since]);
-                estimates[hour] += (double) estimate.value();
+                if (!estimate.withheld()) {
+                    rawsOfShown[hour] += (double) events;
+                    estimates[hour] += (double) estimate.value();
+                }
             }
         }
     }
@@ -113,6 +117,7 @@ final class EstimateScore {
         hours.merge(other.hours);
         largeHours.merge(other.largeHours);
         Arrays.setAll(raws, hour -> raws[hour] + other.raws[hour]);
+        Arrays.setAll(rawsOfShown, hour -> rawsOfShown[hour] + other.rawsOfShown[hour]);
         Arrays.setAll(counts, hour -> counts[hour] + other.counts[hour]);
         Arrays.setAll(estimates, hour -> estimates[hour] + other.estimates[hour]);
         return this;
@@ -124,18 +129,19 @@ final class EstimateScore {
                 .put("large_totals", largeTotals.figures())
                 .put("hours", hours.figures())
                 .put("large_hours", largeHours.figures());
-        return largeHours.all == 0
-                ? figures
-                : figures.put("late_over_early", lateOverEarly(estimates))
-                        .put("late_over_early_of_counts", lateOverEarly(counts));
+        double ofEstimates = lateOverEarly(estimates, rawsOfShown);
+        if (Double.isFinite(ofEstimates)) {
+            figures.put("late_over_early", ofEstimates);
+        }
+        return largeHours.all == 0 ? figures : figures.put("late_over_early_of_counts", lateOverEarly(counts, raws));
     }
 
     /** What a steady track would seem to do: 1 if hourly figures are as near the raw ones at night as in the morning. */
-    private double lateOverEarly(double[] reported) {
-        return shareOfRaw(reported, HOURS - LATE_HOURS, HOURS) / shareOfRaw(reported, 1, 1 + EARLY_HOURS);
+    private static double lateOverEarly(double[] reported, double[] raws) {
+        return shareOfRaw(reported, raws, HOURS - LATE_HOURS, HOURS) / shareOfRaw(reported, raws, 1, 1 + EARLY_HOURS);
     }
 
-    private double shareOfRaw(double[] reported, int from, int to) {
+    private static double shareOfRaw(double[] reported, double[] raws, int from, int to) {
         return Arrays.stream(reported, from, to).sum()
                 / Arrays.stream(raws, from, to).sum();
     }

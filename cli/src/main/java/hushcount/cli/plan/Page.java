@@ -116,7 +116,7 @@ record Page(Report report, String settings) {
         ticks.set(ticks.size() - 1, Math.max(points.getLast().x(), 1.1 * ticks.get(ticks.size() - 2)));
         return plot(
                 "Useful share, by points",
-                "Too few points refuse events. Too many add noise.",
+                "Too few points refuse events. Too many add noise. The lines tend to lie high: the table has the ranges.",
                 new Axis(ticks, Math::log, Page::compact),
                 Page::percent,
                 lines);

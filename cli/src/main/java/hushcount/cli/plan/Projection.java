@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  * pass for a hit, and a key's capped share would seem far more erratic than it is. So only the events of a key's other
  * listeners are scaled up, and each series is drawn towards its group's until it has the chance variation of the whole
  * audience. A sample of everyone is left as it is.
+ *
+ * <p>That flatters the keys which few sampled listeners played, so each useful share comes with a {@link ShareRange}.
  */
 final class Projection {
     private static final int MINUTES = Minutes.PER_DAY;
@@ -26,6 +28,9 @@ final class Projection {
 
     /** With this many counted events in the sample, half of a key's difference from its group is taken as real. */
     private static final double CONVINCING_EVENTS = 1000;
+
+    /** With fewer sampled listeners than this, chance may have made a key look several times its size. */
+    private static final int FIRM_LISTENERS = 8;
 
     private final Simulation simulation;
     private final List<Trial> trials;
@@ -89,6 +94,9 @@ final class Projection {
             double listeners = key.listeners(trials.size())[LAST];
             double shrink = (listeners - scale + 1) / listeners;
             scores.forEach(score -> score.add(key, shrink, key.weight() / chance / shrink));
+            if (scale == 1 || listeners >= FIRM_LISTENERS * scale) {
+                scores.forEach(score -> score.addFirm(key, key.weight() / chance));
+            }
         }
     }
 
@@ -132,6 +140,8 @@ final class Projection {
         private final Releases releases;
         private final UsefulShare estimates = new UsefulShare();
         private final UsefulShare counts = new UsefulShare();
+        private final UsefulShare firmEstimates = new UsefulShare();
+        private final UsefulShare firmCounts = new UsefulShare();
         private final long[] keyRaw = new long[MINUTES];
         private final long[] keyCounted = new long[MINUTES];
         private double listed;
@@ -166,8 +176,18 @@ final class Projection {
                 counts.add(keyRaw, weight, first, releases.counts());
                 estimates.add(keyRaw, weight, first, estimated);
                 listed += weight;
-                listedRaw += weight * keyRaw[LAST];
-                listedEstimates += weight * estimated[LAST];
+                if (estimated[LAST] != Releases.WITHHELD) {
+                    listedRaw += weight * keyRaw[LAST];
+                    listedEstimates += weight * estimated[LAST];
+                }
+            }
+        }
+
+        void addFirm(KeyDay key, double weight) {
+            int first = releases.mayList(key) ? releases.publish(key) : MINUTES;
+            if (first < MINUTES) {
+                firmCounts.add(key.raw(), weight, first, releases.counts());
+                firmEstimates.add(key.raw(), weight, first, releases.estimates(key, first));
             }
         }
 
@@ -180,6 +200,8 @@ final class Projection {
         Score merge(Score other) {
             estimates.merge(other.estimates);
             counts.merge(other.counts);
+            firmEstimates.merge(other.firmEstimates);
+            firmCounts.merge(other.firmCounts);
             listed += other.listed;
             listedRaw += other.listedRaw;
             listedEstimates += other.listedEstimates;
@@ -191,7 +213,9 @@ final class Projection {
                     Forecast.of(simulation, trials.get(trial), estimates, counts, Math.round(listed)),
                     trials.get(trial).plan().calibration(),
                     eventsByHour,
-                    listedRaw == 0 ? 0 : listedEstimates / listedRaw - 1);
+                    listedRaw == 0 ? 0 : listedEstimates / listedRaw - 1,
+                    ShareRange.between(estimates.of(simulation), firmEstimates.of(simulation)),
+                    ShareRange.between(counts.of(simulation), firmCounts.of(simulation)));
         }
     }
 }

@@ -104,15 +104,19 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
             findings.add("With %s, %s of events are on keys whose %s is within 10%%; now, %s."
                     .formatted(
                             describe(best.caps()),
-                            percent(best.forecast().usefulShare()),
+                            best.ofEstimates().inWords(),
                             hasEstimates() ? "estimate" : "count",
-                            percent(given.forecast().usefulShare())));
+                            given.ofEstimates().inWords()));
             if (hasEstimates()) {
                 findings.add("For the count it is %s; now, %s. The recommendation weighs the two alike."
                         .formatted(
-                                percent(best.forecast().usefulShareOfCounts()),
-                                percent(given.forecast().usefulShareOfCounts())));
+                                best.ofCounts().inWords(),
+                                given.ofCounts().inWords()));
             }
+        }
+        if (!advice.isHopeless() && columns().values().stream().anyMatch(each -> each.ofEstimates().isTooWideToTell())) {
+            findings.add("This sample cannot tell the useful shares, so the choice of caps is unsure too. Give a larger"
+                    + " --sample, or check a day with replay.");
         }
         if (!given.keepsMoving()) {
             findings.addFirst(("The current caps do not suit this traffic: they refuse %s of its events. Listeners run"
@@ -207,13 +211,13 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
         if (hasEstimates()) {
             rows.add(row(
                     "useful share, estimate",
-                    each -> percent(onKeys.apply(each).forecast().usefulShare())));
+                    each -> onKeys.apply(each).ofEstimates().inWords()));
         }
         rows.add(row(
                 "useful share, count",
-                each -> percent(onKeys.apply(each).forecast().usefulShareOfCounts())));
+                each -> onKeys.apply(each).ofCounts().inWords()));
         rows.add(row(
-                "keys listed by midnight",
+                "keys listed by midnight, roughly",
                 each -> grouped(
                         Advice.rounded((double) onKeys.apply(each).forecast().keysListed()))));
         return rows;
@@ -358,8 +362,13 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
         json.put("per_hour", caps.perHour());
         json.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
         json.put("useful_share", forecast.usefulShare());
+        json.put("useful_share_low", outlook.ofEstimates().low());
+        json.put("useful_share_high", outlook.ofEstimates().high());
+        json.put("can_tell", !outlook.ofEstimates().isTooWideToTell());
         json.put("right_share", forecast.rightShare());
         json.put("useful_share_of_counts", forecast.usefulShareOfCounts());
+        json.put("useful_share_of_counts_low", outlook.ofCounts().low());
+        json.put("useful_share_of_counts_high", outlook.ofCounts().high());
         json.put("keys_listed", forecast.keysListed());
         json.put("stddev", typicalStddev(outlook.calibration(), keyIndex));
         json.put("threshold", lowestThreshold(outlook.calibration(), keyIndex));

@@ -1,0 +1,20 @@
+# A14: estimates many times too low, with no flag
+
+**Found by** models that reviewed the estimator and had not written it.
+
+**How it showed.** 1,000 listeners of 2,016 plays gave an estimate of about a twentieth of the raw count, unflagged. With 8,000 plays each even the upper end was too low. So it is for a key that bots loop.
+
+**Cause.** The estimator assumed light listening until the tallies proved otherwise, and a small audience's tallies prove nothing.
+
+**Fix.** Version 3 of the estimator shows a value only if the tallies rule out that it is several times off, for the day and for each period. Otherwise it is `saturated` and null. It reads nothing new.
+Days of versions 1 and 2 keep their figures, which `FirstEstimatorTest` and `SecondEstimatorTest` hold against hashes from the releases.
+
+**No fix is possible for a few bots.** Take a day, and the same day with one more listener who plays a key a million times. The published values of both are nearly alike: at the default budget, what happens
+on 95% of the second days happens on about 90% of the first. An estimator that flags the looped key, or whose interval reaches it, therefore does so for nine in ten ordinary keys. Bots that are many enough to show in the tallies are flagged ([A24](A24.md)).
+
+**Cost.** Light small audiences cannot be told from heavy ones, so they lose their estimates too: 94% of a day's readings with 15,000 listeners of 20 events, 11% with 92 events, and 3% with 90,000 listeners of 20.
+Their movers are null as well.
+
+**Failed attempt.** Trusting the activity levels to rule heavy listening out kept more estimates. But they lag, and 4,000 heavy listeners' early hours were shown at a twelfth.
+
+**Test.** `EstimateErrorsTest`, on twelve draws that nothing was fitted to; `EstimatesIT`; the dashboard's `names.test.js`. `aKeyThatAFewBotsLoopIsFlagged` is expected to fail.
