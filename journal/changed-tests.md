@@ -79,5 +79,6 @@ The model that made these changes lists them. They are not yet checked by anothe
 | `AdviceTest`, `CommandsIT` | The recommendation scores twice the frozen caps again, and movements are exact again. |
 | `EstimatesIT` | A saturated estimate must be null, where it had to be within 15%. |
 | `HeavyDayTest` | The whole day must lie in the plan's range. The margin of 20% holds unless the plan says that it cannot tell. |
+| `OfflineIT` | The plan's settings spend a fifth on estimates, or its first hour would have none. The margin stays. |
 | `StagedCounters`, two of the dashboard's files | Their audiences would get no estimates, so the first has tallies, and the others an epsilon of 500. The default budget's wording is checked in `names.test.js`. |
 | The fault checker, `estimate-changes.patch` | An estimate may be null if it is saturated. The simulation looks for the planted bug with `--exact`, and catches it on seed 0. |

@@ -8,6 +8,8 @@
 
 **Fix.** Each useful share is a range, from what the well-sampled keys give with their own course to the projection, with a margin. Where the ends are over three times apart, `plan` says that it cannot tell. The projected rows are gone from the results.
 
+On a seed that nothing was fitted to, in 75 plans of four shapes, both shares lay in their ranges in all 33 that claimed to tell, and in 35 of the 42 that did not.
+
 **Failed attempt.** A limit on the refused share does not find the bad cases: a heavy day with 24% refused was 48% too high.
 
 **Cost.** The ranges are wide, and well-sampled keys are scored twice. The recommendation still goes by the projection.

@@ -62,7 +62,9 @@ final class SimulateBenchmark implements Callable<Integer> {
     @Option(names = "--relayed", description = "Without --nodes, the small clusters have several cells.")
     boolean relayed;
 
-    @Option(names = "--exact", description = "Without --nodes or --relayed, the counts are exact, so estimates are given.")
+    @Option(
+            names = "--exact",
+            description = "Without --nodes or --relayed, the counts are exact, so estimates are given.")
     boolean exact;
 
     @Option(names = "--seed", description = "The first seed.")

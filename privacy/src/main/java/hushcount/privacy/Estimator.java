@@ -158,7 +158,9 @@ public final class Estimator {
 
     /** Between a figure of the earlier anchor and that of the last, which it reaches at the next. */
     static double glide(double earlier, double latest, int minute) {
-        return earlierAnchor(minute) == anchor(minute) ? latest : earlier + (latest - earlier) * (minute - anchor(minute)) / SPAN;
+        return earlierAnchor(minute) == anchor(minute)
+                ? latest
+                : earlier + (latest - earlier) * (minute - anchor(minute)) / SPAN;
     }
 
     /** The start of about the last eighth of the day so far. */
@@ -169,7 +171,15 @@ public final class Estimator {
     /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads its start. */
     public static IntStream tallyMinutes(int minute) {
         int earlier = earlierAnchor(minute);
-        return IntStream.of(halfway(earlier), halfway(minute), lastEighth(minute), earlierAnchor(earlierAnchor(earlier)), earlierAnchor(earlier), earlier, anchor(minute), minute);
+        return IntStream.of(
+                halfway(earlier),
+                halfway(minute),
+                lastEighth(minute),
+                earlierAnchor(earlierAnchor(earlier)),
+                earlierAnchor(earlier),
+                earlier,
+                anchor(minute),
+                minute);
     }
 
     /**
@@ -198,7 +208,8 @@ public final class Estimator {
         Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted);
         double excess = versions.estimator() == 1 ? 0 : timing.excess();
         if (versions.estimatesGlide()) {
-            excess = glide(day.earlierRhythm.of(before.earlierHalfway(), counted).excess(), excess, minute);
+            excess =
+                    glide(day.earlierRhythm.of(before.earlierHalfway(), counted).excess(), excess, minute);
         }
         return day.scaling.timed(excess, timing, day.latestRatio).of(counted, variance, versions);
     }
@@ -241,7 +252,8 @@ public final class Estimator {
         double ratio = scaling.ratio();
         return lean > 0
                 ? scaling.reaching(ratio + lean * (day(minute).latestRatio - ratio))
-                : scaling.reachingDown(ratio + lean * (ratio - shares(since).trend.ratio()));
+                : scaling.reachingDown(
+                        ratio + lean * (ratio - shares(since).trend.ratio()));
     }
 
     private Rhythm rhythmAfter(int since, int minute, double usualBefore, double ratio) {
@@ -278,7 +290,9 @@ public final class Estimator {
                     scaling,
                     rhythm(anchor(minute), minute),
                     rhythm(earlierAnchor(minute), minute),
-                    versions.withholdsGuesses() ? Math.max(latestRatio, unmeasuredRatio(lastEighth(minute), minute)) : latestRatio,
+                    versions.withholdsGuesses()
+                            ? Math.max(latestRatio, unmeasuredRatio(lastEighth(minute), minute))
+                            : latestRatio,
                     anchorVariance,
                     fallsShort,
                     unmeasured);
@@ -324,7 +338,9 @@ public final class Estimator {
     private double unmeasuredRatio(double ratio, int minute) {
         int anchor = anchor(minute);
         if (versions.withholdsGuesses()) {
-            double highest = Math.min(tallies.through(anchor).highestRatio(), tallies.through(minute).highestRatio());
+            double highest = Math.min(
+                    tallies.through(anchor).highestRatio(),
+                    tallies.through(minute).highestRatio());
             return beyondUsed(highest, ratio);
         }
         return isUnconfirmed(ratio, anchor) && isUnconfirmed(ratio, minute) && !heavyListening.isRuledOut(anchor)
@@ -337,7 +353,9 @@ public final class Estimator {
         if (ofAll != null) {
             return ofAll.unmeasuredRatio(since, minute);
         }
-        double ofDay = Math.min(tallies.through(anchor(minute)).highestRatio(), tallies.through(minute).highestRatio());
+        double ofDay = Math.min(
+                tallies.through(anchor(minute)).highestRatio(),
+                tallies.through(minute).highestRatio());
         double times = Math.min(LATE_OVER_DAY, (minute + 1.0) / Math.max(1, minute - since));
         double highest = Math.min(tallies.between(since, minute).highestRatio(), times * ofDay);
         return beyondUsed(highest, 1 / keptBetween(since, minute).mean() - 1);
@@ -360,7 +378,8 @@ public final class Estimator {
     }
 
     private Belief shareThrough(int earlier, int minute) {
-        Belief usual = ofAll == null ? new Belief((earlier + 1.0) / (minute + 1), 0) : ofAll.shareThrough(earlier, minute);
+        Belief usual =
+                ofAll == null ? new Belief((earlier + 1.0) / (minute + 1), 0) : ofAll.shareThrough(earlier, minute);
         return new Belief(usual.mean(), usual.variance() + square(EARLY_SHARE_SPREAD))
                 .given(tallies.shareThrough(earlier, minute), Trend.TALLY_SURPRISE);
     }

@@ -52,8 +52,7 @@ record Scaling(double ratio, double down, double up, double ceiling, int run, bo
                 square(1 + ratio) * variance + chance,
                 counted * down,
                 counted * up,
-                new Estimate.UpperEnd(
-                        square(1 + ceiling) * variance + chance, counted * Math.max(up, ceiling - ratio)),
+                new Estimate.UpperEnd(square(1 + ceiling) * variance + chance, counted * Math.max(up, ceiling - ratio)),
                 ratio / (1 + ratio),
                 Math.max(1, Math.abs((double) value)),
                 saturated,

@@ -43,7 +43,13 @@ final class TallyReader {
      * @param cappedChance the variance that sampling adds to {@code capped}
      * @param cappedOfFew the part of {@code capped} that comes from a few very heavy listeners, such as bots
      */
-    record Sample(long counted, double capped, double cappedOfFew, double noise, double cappedNoiseFactor, double cappedChance) {
+    record Sample(
+            long counted,
+            double capped,
+            double cappedOfFew,
+            double noise,
+            double cappedNoiseFactor,
+            double cappedChance) {
         /** Capped events for each counted one. A denominator that may be mere noise gives no sure ratio. */
         Belief ratio() {
             return quotient(capped, counted, noise, cappedNoiseFactor);
@@ -65,7 +71,8 @@ final class TallyReader {
             long surelyCounted = Math.round((double) counted - Interval.Z_95 * Math.sqrt(noise));
             return surelyCounted < 0
                     ? Double.POSITIVE_INFINITY
-                    : (Math.max(0, capped) + Interval.Z_95 * Math.sqrt(noise * cappedNoiseFactor)) / (double) Math.max(1, surelyCounted);
+                    : (Math.max(0, capped) + Interval.Z_95 * Math.sqrt(noise * cappedNoiseFactor))
+                            / (double) Math.max(1, surelyCounted);
         }
 
         double shareOfFew() {
@@ -256,7 +263,8 @@ final class TallyReader {
             noiseFactor += square(weight(tier)) * (noise == 0 ? 0 : tiers[tier].variance() / noise);
             chance += square(weight(tier)) * Math.max(0, tiers[tier].mean());
         }
-        return new Sample((long) tiers[COUNTED_TIER].mean(), capped, cappedOfFew(tiers, minute), noise, noiseFactor, chance);
+        return new Sample(
+                (long) tiers[COUNTED_TIER].mean(), capped, cappedOfFew(tiers, minute), noise, noiseFactor, chance);
     }
 
     /** Those who reach a tier have filled the ones before it, and are about twice as many as would fill it. */

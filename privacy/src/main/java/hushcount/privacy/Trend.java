@@ -78,7 +78,8 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
     private static double lag(TallyReader tallies, int anchor, Belief prior) {
         Belief earlier = tallies.through(Estimator.earlierAnchor(anchor)).ratio();
         Belief latest = tallies.through(anchor).ratio();
-        Belief rise = new Belief(shrunk(latest, prior) - shrunk(earlier, prior), earlier.variance() + latest.variance());
+        Belief rise =
+                new Belief(shrunk(latest, prior) - shrunk(earlier, prior), earlier.variance() + latest.variance());
         return new Belief(0, 0).given(rise, RISE_SURPRISE).mean();
     }
 

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param halfway about halfway through the day so far, which tells when the key was played
  * @param anchor at the last minute with little noise
  */
-public record Waypoints(@Nullable Long earlierHalfway, @Nullable Long halfway, @Nullable Long anchor) {
+public record Waypoints(
+        @Nullable Long earlierHalfway,
+        @Nullable Long halfway,
+        @Nullable Long anchor) {
     public static final Waypoints NONE = new Waypoints(null, null, null);
 
     /** Their minutes of the day, for a total at this one. */
@@ -30,6 +33,9 @@ public record Waypoints(@Nullable Long earlierHalfway, @Nullable Long halfway, @
 
     /** From a key's published values by minute of the day. */
     public static Waypoints of(int minute, IntFunction<@Nullable Long> published) {
-        return new Waypoints(published.apply(Estimator.earlierHalfway(minute)), published.apply(Estimator.halfway(minute)), published.apply(Estimator.anchor(minute)));
+        return new Waypoints(
+                published.apply(Estimator.earlierHalfway(minute)),
+                published.apply(Estimator.halfway(minute)),
+                published.apply(Estimator.anchor(minute)));
     }
 }

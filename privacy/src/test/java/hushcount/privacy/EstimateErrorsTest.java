@@ -99,7 +99,8 @@ class EstimateErrorsTest {
     @KnownBug(ids = "A24", shownBy = UNFLAGGED)
     void someBotsLeaveTheOtherKeysInTheirIntervals() {
         Stream<Reading> readings = totals(botDay(100, 1000).playedOnly(0, 24, 0.01));
-        assertThat(readings.filter(key -> !key.estimate().withheld() && isOutsideItsInterval(key)).count())
+        assertThat(readings.filter(key -> !key.estimate().withheld() && isOutsideItsInterval(key))
+                        .count())
                 .as(UNFLAGGED)
                 .isLessThan(minutes().count() / 10);
     }
@@ -141,7 +142,9 @@ class EstimateErrorsTest {
         List<Reading> shown = readings.stream()
                 .filter(key -> key.raw() > 0 && !key.estimate().withheld())
                 .toList();
-        assertThat(shown.stream().filter(EstimateErrorsTest::isOutsideItsInterval).count())
+        assertThat(shown.stream()
+                        .filter(EstimateErrorsTest::isOutsideItsInterval)
+                        .count())
                 .as("outside the interval: " + what)
                 .isLessThanOrEqualTo(readings.size() / 10);
         assertThat(shown.stream().filter(EstimateErrorsTest::isFarOff).count())
@@ -150,7 +153,8 @@ class EstimateErrorsTest {
     }
 
     private static boolean isOutsideItsInterval(Reading key) {
-        return key.raw() < key.estimate().low(Interval.ofRow(0, 0)) || key.raw() > key.estimate().high();
+        return key.raw() < key.estimate().low(Interval.ofRow(0, 0))
+                || key.raw() > key.estimate().high();
     }
 
     /** By a factor of two, beyond the count's own noise. */

@@ -65,7 +65,8 @@ class EstimatorTest {
                 estimator.total(minute, steady(1000), 1000);
                 assertThat(Estimator.tallyMinutes(minute)).containsAll(read);
                 estimator.change(since, minute, 1000, steady(1000), 1000);
-                assertThat(IntStream.of(since, minute).flatMap(Estimator::tallyMinutes)).containsAll(read);
+                assertThat(IntStream.of(since, minute).flatMap(Estimator::tallyMinutes))
+                        .containsAll(read);
             }
         }
     }
@@ -101,7 +102,8 @@ class EstimatorTest {
                         .map(count ->
                                 exact.total(MINUTE, steady(count / 2), count).value()))
                 .containsExactly(0L, 7L, 8L, 1L << 40);
-        assertThat(exact.change(MINUTE - 1, MINUTE, 100, steady(100), 700).value()).isEqualTo(600);
+        assertThat(exact.change(MINUTE - 1, MINUTE, 100, steady(100), 700).value())
+                .isEqualTo(600);
     }
 
     @Test

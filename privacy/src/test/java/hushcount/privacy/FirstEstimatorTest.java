@@ -19,8 +19,12 @@ class FirstEstimatorTest {
     void everyEstimateIsTheReleasedOne() {
         long hash = 0;
         for (double pace = 1; pace < 1e6; pace *= 4) {
-            long[][] everyones = {Fixtures.roughSeries(random, pace, 20_000), Fixtures.roughSeries(random, pace / 3, 20_000)};
-            long[][] groups = {Fixtures.roughSeries(random, pace / 5, 7000), Fixtures.roughSeries(random, pace / 10, 7000)};
+            long[][] everyones = {
+                Fixtures.roughSeries(random, pace, 20_000), Fixtures.roughSeries(random, pace / 3, 20_000)
+            };
+            long[][] groups = {
+                Fixtures.roughSeries(random, pace / 5, 7000), Fixtures.roughSeries(random, pace / 10, 7000)
+            };
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
             Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
             Estimator ofGroup = ofAll.ofGroup((tier, minute) -> groups[tier][minute]);

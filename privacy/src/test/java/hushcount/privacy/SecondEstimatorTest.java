@@ -42,7 +42,9 @@ class SecondEstimatorTest {
         Waypoints waypoints = Waypoints.of(minute, at -> key[at]);
         add(estimator.total(minute, waypoints, key[minute]));
         add(estimator.total(
-                minute, Waypoints.of(minute, at -> key[Math.min(at, LAST_PLAYED)]), key[Math.min(minute, LAST_PLAYED)]));
+                minute,
+                Waypoints.of(minute, at -> key[Math.min(at, LAST_PLAYED)]),
+                key[Math.min(minute, LAST_PLAYED)]));
         add(estimator.total(minute, Waypoints.NONE, key[minute]));
         for (int since : new int[] {minute / 4, Math.max(0, minute - 60)}) {
             add(estimator.change(since, minute, key[since], waypoints, key[minute]));
@@ -53,10 +55,13 @@ class SecondEstimatorTest {
         assertThat(estimate.withheld()).isFalse();
         long low = estimate.low(Interval.ofRow(0, 100));
         long flag = estimate.saturated() ? 1 : 0;
-        hash = 31 * hash + Arrays.hashCode(new long[] {estimate.value(), low, estimate.high(), estimate.refusedPercent(), flag});
+        hash = 31 * hash
+                + Arrays.hashCode(new long[] {estimate.value(), low, estimate.high(), estimate.refusedPercent(), flag});
     }
 
     private long[][] series(double noise, double... paces) {
-        return Arrays.stream(paces).mapToObj(pace -> Fixtures.roughSeries(random, pace, noise)).toArray(long[][]::new);
+        return Arrays.stream(paces)
+                .mapToObj(pace -> Fixtures.roughSeries(random, pace, noise))
+                .toArray(long[][]::new);
     }
 }

@@ -120,7 +120,9 @@ final class SimulatedDay {
 
         Reading between(int since, int minute) {
             return new Reading(
-                    raws[minute] - raws[since], estimator.change(since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
+                    raws[minute] - raws[since],
+                    estimator.change(
+                            since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
         }
     }
 

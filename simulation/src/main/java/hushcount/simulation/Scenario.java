@@ -61,12 +61,15 @@ public record Scenario(
 
     /** The same with next to no noise. Only then do so few listeners get estimates that are not null. */
     public static Scenario exact(long seed) {
-        return small(seed, List.of(3, 4, 5), List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"), "");
+        return small(
+                seed, List.of(3, 4, 5), List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"), "");
     }
 
     /** The same with two or three cells. In some, each node is a head of its cell. */
     public static Scenario relayed(long seed) {
-        return seed % 2 == 0 ? small(seed, List.of(6, 7, 9), SETTINGS, cells(3)) : small(seed, List.of(9, 10), SETTINGS, cells(5));
+        return seed % 2 == 0
+                ? small(seed, List.of(6, 7, 9), SETTINGS, cells(3))
+                : small(seed, List.of(9, 10), SETTINGS, cells(5));
     }
 
     private static String cells(int size) {

@@ -102,7 +102,9 @@ final class History {
                     row.hasNonNull("stddev") ? row.required("stddev").asDouble() : NONE,
                     number(row, "low"),
                     number(row, "high"),
-                    row.path("saturated").asBoolean(false) && !row.hasNonNull("estimate") ? WITHHELD : number(row, "estimate"),
+                    row.path("saturated").asBoolean(false) && !row.hasNonNull("estimate")
+                            ? WITHHELD
+                            : number(row, "estimate"),
                     listed);
         }
 

@@ -13,7 +13,13 @@ import java.util.stream.IntStream;
  * @param estimateBias by what share the listed keys' estimates add up to more than their raw counts, at the day's end
  * @param ofEstimates where the useful share of estimates lies
  */
-record Outlook(Forecast forecast, Calibration calibration, List<Long> eventsByHour, double estimateBias, ShareRange ofEstimates, ShareRange ofCounts) {
+record Outlook(
+        Forecast forecast,
+        Calibration calibration,
+        List<Long> eventsByHour,
+        double estimateBias,
+        ShareRange ofEstimates,
+        ShareRange ofCounts) {
     Parameters parameters() {
         return forecast.parameters();
     }

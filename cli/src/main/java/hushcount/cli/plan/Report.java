@@ -109,12 +109,11 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
                             given.ofEstimates().inWords()));
             if (hasEstimates()) {
                 findings.add("For the count it is %s; now, %s. The recommendation weighs the two alike."
-                        .formatted(
-                                best.ofCounts().inWords(),
-                                given.ofCounts().inWords()));
+                        .formatted(best.ofCounts().inWords(), given.ofCounts().inWords()));
             }
         }
-        if (!advice.isHopeless() && columns().values().stream().anyMatch(each -> each.ofEstimates().isTooWideToTell())) {
+        if (!advice.isHopeless()
+                && Stream.of(given, best).anyMatch(each -> each.ofEstimates().isTooWideToTell())) {
             findings.add("This sample cannot tell the useful shares, so the choice of caps is unsure too. Give a larger"
                     + " --sample, or check a day with replay.");
         }
@@ -213,9 +212,8 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
                     "useful share, estimate",
                     each -> onKeys.apply(each).ofEstimates().inWords()));
         }
-        rows.add(row(
-                "useful share, count",
-                each -> onKeys.apply(each).ofCounts().inWords()));
+        rows.add(
+                row("useful share, count", each -> onKeys.apply(each).ofCounts().inWords()));
         rows.add(row(
                 "keys listed by midnight, roughly",
                 each -> grouped(

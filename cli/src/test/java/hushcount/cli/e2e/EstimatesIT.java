@@ -99,10 +99,14 @@ class EstimatesIT {
 
             JsonNode heavy = analyst.read("/v1/counts?track=loop&region=BR").require();
             assertThat(heavy.required("saturated").asBoolean()).isTrue();
-            assertThat(Stream.of("estimate", "estimate_high", "refused_percent")).allMatch(column -> heavy.required(column).isNull());
+            assertThat(Stream.of("estimate", "estimate_high", "refused_percent"))
+                    .allMatch(column -> heavy.required(column).isNull());
             assertThat(heavy.required("estimate_low")).isEqualTo(heavy.required("low"));
-            List<Map<String, String>> withHeavy = List.of(Map.of("track", "t0", "region", "SE"), Map.of("track", "loop", "region", "BR"));
-            JsonNode sum = analyst.query("/v1/counts", Map.of("keys", withHeavy)).require().required("sum");
+            List<Map<String, String>> withHeavy =
+                    List.of(Map.of("track", "t0", "region", "SE"), Map.of("track", "loop", "region", "BR"));
+            JsonNode sum = analyst.query("/v1/counts", Map.of("keys", withHeavy))
+                    .require()
+                    .required("sum");
             assertThat(sum.required("saturated").asBoolean()).isTrue();
             assertThat(sum.required("estimate").isNull()).isTrue();
         }

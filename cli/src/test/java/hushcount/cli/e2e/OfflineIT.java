@@ -213,6 +213,7 @@ class OfflineIT {
         Files.writeString(work.resolve("old.toml"), """
                 key = ["<b>"]
                 caps.points = 3
+                estimate.share = 0.2
                 time.lateness = "2h"
                 """);
 

@@ -14,10 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code plan} says of a day, from all of its events or a tenth, against what {@code replay} publishes of it. */
@@ -32,14 +31,15 @@ class PlanAgainstReplayIT {
 
     private record Event(long minute, String key) {}
 
-    @ParameterizedTest
-    @CsvSource({"albums, 4000, 300", "tidewell, 200, 2500"})
-    void theUsefulSharesOfAReplayLieInThePlansRanges(String shape, int listeners, int points, @TempDir Path work)
-            throws IOException {
+    @Test
+    void theUsefulSharesOfAReplayLieInThePlansRanges(@TempDir Path work) throws IOException {
         Cli cli = Cli.in(work);
-        Files.writeString(work.resolve("s.toml"), "privacy.epsilon = 20000\ncaps.points = " + points);
-        run(cli, "generate --out day.ndjson --shape %s --listeners %d --start %s".formatted(shape, listeners, MIDNIGHT));
-        run(cli, "replay day.ndjson --out out --config s.toml --test --every %dm --from %s --to %s".formatted(STEP, DAY, DAY));
+        Files.writeString(work.resolve("s.toml"), "privacy.epsilon = 20000\ncaps.points = 300");
+        run(cli, "generate --out day.ndjson --shape albums --listeners 4000 --start " + MIDNIGHT);
+        run(
+                cli,
+                "replay day.ndjson --out out --config s.toml --test --every %dm --from %s --to %s"
+                        .formatted(STEP, DAY, DAY));
         List<Event> events = eventsOf(work.resolve("day.ndjson"));
         double ofEstimates = usefulShare(events, work.resolve("out"), "estimate");
         double ofCounts = usefulShare(events, work.resolve("out"), "count");
@@ -55,10 +55,11 @@ class PlanAgainstReplayIT {
     }
 
     private static void assertWithin(double replayed, JsonNode plan, String name) {
-        System.out.println("STAB " + name + " " + replayed + " " + plan.get(name) + " " + plan.get(name + "_low") + " " + plan.get(name + "_high"));
         assertThat(replayed)
                 .as(name)
-                .isBetween(plan.required(name + "_low").asDouble(), plan.required(name + "_high").asDouble());
+                .isBetween(
+                        plan.required(name + "_low").asDouble(),
+                        plan.required(name + "_high").asDouble());
     }
 
     private static String run(Cli cli, String command) {

@@ -42,7 +42,8 @@ class AdviceTest {
         assertThat(advice.given().forecast().cappedByHour().get(22)).isGreaterThan(0.95);
         assertThat(advice.recommended().keepsMoving()).isTrue();
         assertThat(advice.recommended().forecast().cappedByHour().get(22)).isLessThan(0.9);
-        assertThat(advice.recommended().score()).isGreaterThan(2 * advice.given().score());
+        assertThat(advice.recommended().score())
+                .isGreaterThan(2 * advice.given().score());
     }
 
     @Test

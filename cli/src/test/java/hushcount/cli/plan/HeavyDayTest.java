@@ -24,7 +24,8 @@ class HeavyDayTest {
 
         ShareRange range = projected.ofEstimates();
         assertThat(whole.usefulShare()).isPositive().isBetween(range.low(), range.high());
-        assertThat(whole.usefulShareOfCounts()).isBetween(projected.ofCounts().low(), projected.ofCounts().high());
+        assertThat(whole.usefulShareOfCounts())
+                .isBetween(projected.ofCounts().low(), projected.ofCounts().high());
         if (!range.isTooWideToTell()) {
             // The margin that an ordinary day is held to.
             assertThat(projected.forecast().usefulShare()).isLessThan(1.2 * whole.usefulShare());

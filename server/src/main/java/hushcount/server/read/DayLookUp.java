@@ -28,9 +28,7 @@ final class DayLookUp {
     @Nullable
     Figure total(int key, int minute) {
         Long count = counts.count(key, minute);
-        return count == null
-                ? null
-                : figures.total(key, minute, waypoints(key, minute), count);
+        return count == null ? null : figures.total(key, minute, waypoints(key, minute), count);
     }
 
     private Waypoints waypoints(int key, int minute) {
@@ -56,6 +54,8 @@ final class DayLookUp {
         }
         Long before = counts.count(key, since);
         Long count = counts.count(key, minute);
-        return before == null || count == null ? null : figures.change(key, since, minute, before, waypoints(key, minute), count);
+        return before == null || count == null
+                ? null
+                : figures.change(key, since, minute, before, waypoints(key, minute), count);
     }
 }

@@ -251,7 +251,8 @@ public final class Listings {
                             ? total
                             : row.hiddenEarlier()
                                     ? null
-                                    : figures.change(i, since, release.minute(), row.earlier(), row.waypoints(), row.count());
+                                    : figures.change(
+                                            i, since, release.minute(), row.earlier(), row.waypoints(), row.count());
                     return period == null
                             ? new Reading(row.key(), release.minute(), true, total, null, 0, null)
                             : new Reading(

@@ -33,7 +33,7 @@ record Movement(long earlier, long later, double stddev, boolean withheld) {
                 before.saturated() || after.saturated()
                         ? Double.POSITIVE_INFINITY
                         : Math.hypot(noise, bias / Interval.Z_95),
- before.withheld() || after.withheld());
+                before.withheld() || after.withheld());
     }
 
     private static double noise(double first, double second, double correlation) {

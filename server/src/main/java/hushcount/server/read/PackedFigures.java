@@ -68,6 +68,7 @@ final class PackedFigures {
                                 new Estimate.UpperEnd(packed.getDouble(), packed.getDouble()),
                                 packed.getDouble(),
                                 packed.getDouble(),
-                                (flags & UNBOUNDED) != 0, (flags & WITHHOLDS_GUESS) != 0));
+                                (flags & UNBOUNDED) != 0,
+                                (flags & WITHHOLDS_GUESS) != 0));
     }
 }
