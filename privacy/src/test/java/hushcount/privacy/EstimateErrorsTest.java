@@ -4,8 +4,8 @@ import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.KnownBug;
-import hushcount.privacy.SimulatedDay.Key;
 import hushcount.privacy.SimulatedDay.Reading;
+import hushcount.privacy.SimulatedDay.Track;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -46,7 +46,7 @@ class EstimateErrorsTest {
 
     @Test
     void anEstimateStandsStillWhileItsKeyIsNotPlayed() {
-        Key key = new SimulatedDay(CALIBRATION, 92, 2e6).playedOnly(0, 12, 0.01);
+        Track key = new SimulatedDay(CALIBRATION, 92, 2e6).playedOnly(0, 12, 0.01);
         long[] afternoon = IntStream.range(720, MINUTES)
                 .mapToLong(minute -> key.at(minute).estimate().value())
                 .toArray();
@@ -125,15 +125,15 @@ class EstimateErrorsTest {
         return IntStream.iterate(LAST, minute -> minute >= 60, minute -> minute - 7);
     }
 
-    private static Stream<Reading> totals(Key key) {
+    private static Stream<Reading> totals(Track key) {
         return minutes().mapToObj(key::at);
     }
 
-    private static Stream<Reading> changes(Key key, int since) {
+    private static Stream<Reading> changes(Track key, int since) {
         return minutes().mapToObj(minute -> key.between(since, minute));
     }
 
-    private static Stream<Reading> hours(Key key) {
+    private static Stream<Reading> hours(Track key) {
         return IntStream.range(1, 24).mapToObj(hour -> key.between(60 * hour - 1, 60 * hour + 59));
     }
 

@@ -104,11 +104,11 @@ final class SimulatedDay {
     record Reading(long raw, Estimate estimate) {}
 
     /** One key's running totals. */
-    final class Key {
+    final class Track {
         private final long[] raws;
         private final long[] values;
 
-        private Key(long[] raws, long[] exact) {
+        private Track(long[] raws, long[] exact) {
             this.raws = raws;
             values = Fixtures.published(publisher, Fixtures.key(2), exact);
         }
@@ -127,21 +127,21 @@ final class SimulatedDay {
     }
 
     /** A key that has this share of the events from one hour up to another, and no others. */
-    Key playedOnly(int fromHour, int toHour, double share) {
+    Track playedOnly(int fromHour, int toHour, double share) {
         Function<long[], long[]> ofKey = events -> running(
                 IntStream.range(0, MINUTES)
                         .mapToLong(at -> at / 60 >= fromHour && at / 60 < toHour ? events[at] : 0)
                         .toArray(),
                 scale * share);
-        return new Key(ofKey.apply(all), ofKey.apply(counted));
+        return new Track(ofKey.apply(all), ofKey.apply(counted));
     }
 
     Reading playedOnly(int fromHour, int toHour, double share, int minute) {
         return playedOnly(fromHour, toHour, share).at(minute);
     }
 
-    Key looped() {
-        return new Key(running(allLooped, scale), running(countedLooped, scale));
+    Track looped() {
+        return new Track(running(allLooped, scale), running(countedLooped, scale));
     }
 
     Estimate change(int since, int minute) {
