@@ -15,6 +15,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -93,6 +94,24 @@ class LargeReadIT {
                         .required("keys")
                         .asInt())
                 .isEqualTo(MOST_KEYS);
+    }
+
+    @Test
+    void alsoWithAGroupForEach() {
+        List<Map<String, String>> keys = keys(MOST_KEYS, "%0104d"::formatted, _ -> "US");
+        Map<String, Map<String, String>> options = Map.of(
+                "/v1/counts",
+                Map.of("since", "2m"),
+                "/v1/movers",
+                Map.of("since", "2m"),
+                "/v1/series",
+                Map.of("per", "1d"));
+
+        options.forEach((path, more) -> {
+            Map<String, Object> body = new HashMap<>(more);
+            body.putAll(Map.of("keys", keys, "group_by", List.of("track", "region")));
+            assertThat(analyst.query(path, body).status()).as(path).isEqualTo(200);
+        });
     }
 
     @Test

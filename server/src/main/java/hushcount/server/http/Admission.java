@@ -19,6 +19,7 @@ final class Admission {
     private final int mostRequests;
     private final long budgetBytes;
     private final long mostRequestBytes;
+    private final long leastShareBytes;
     private final Map<String, Share> byToken = new HashMap<>();
     private int requests;
     private long usedBytes;
@@ -30,6 +31,12 @@ final class Admission {
     }
 
     Admission(int mostRequests, long budgetBytes, long mostRequestBytes) {
+        this(mostRequests, budgetBytes, mostRequestBytes, 0);
+    }
+
+    /** @param leastShareBytes what a token's share must hold to be of any use */
+    Admission(int mostRequests, long budgetBytes, long mostRequestBytes, long leastShareBytes) {
+        this.leastShareBytes = leastShareBytes;
         this.mostRequests = mostRequests;
         this.budgetBytes = budgetBytes;
         this.mostRequestBytes = mostRequestBytes;
@@ -37,7 +44,7 @@ final class Admission {
 
     synchronized Ticket enter(String token) {
         Share share = byToken.getOrDefault(token, new Share());
-        if (!fits(requests + 1L, share.requests + 1L, mostRequests)) {
+        if (!fits(requests + 1L, share.requests + 1L, mostRequests, 0)) {
             throw busy();
         }
         requests++;
@@ -46,9 +53,10 @@ final class Admission {
         return new Ticket(token, share);
     }
 
-    private static boolean fits(long ofAll, long ofToken, long limit) {
+    private static boolean fits(long ofAll, long ofToken, long limit, long leastShare) {
         return ofAll <= limit
-                || (ofToken <= Math.ceilDiv(limit, SHARE_DIVISOR) && ofAll <= limit + limit / KEPT_DIVISOR);
+                || (ofToken <= Math.max(leastShare, Math.ceilDiv(limit, SHARE_DIVISOR))
+                        && ofAll <= limit + Math.max(leastShare, limit / KEPT_DIVISOR));
     }
 
     static Refusal busy() {
@@ -90,7 +98,7 @@ final class Admission {
         }
 
         private boolean take(long bytes) {
-            if (fits(usedBytes + bytes, share.bytes + bytes, budgetBytes)) {
+            if (fits(usedBytes + bytes, share.bytes + bytes, budgetBytes, leastShareBytes)) {
                 charge(bytes);
                 return true;
             }

@@ -34,6 +34,9 @@ final class ReadEndpoints {
     /** Two pages of rows, and a Parquet row group. */
     private static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
 
+    /** With room for the groups of a top. */
+    static final long SMALL_DOWNLOAD_HEAP_BYTES = DOWNLOAD_HEAP_BYTES + (4 << 20);
+
     private static final int MOST_BODY_MEBIBYTES = 32;
     /** It is read in blocks, which are then joined. */
     private static final int HEAP_PER_BODY_BYTE = 2;
@@ -111,7 +114,7 @@ final class ReadEndpoints {
         KeyListBody body = keyList(exchange, List.of("minute", "since"));
         Release release = release(exchange, body.options().get("minute"));
         Period period = Query.since(body.options().get("since"), release);
-        send(exchange, lookUps(exchange, catalogues.current()).many(release, period, body), format);
+        send(exchange, lookUps(exchange, body).many(release, period, body), format);
     }
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
@@ -124,7 +127,7 @@ final class ReadEndpoints {
         }
         String against = body.options().get("against");
         Period earlier = period.shiftedBack(against == null ? period.length() : Query.against(against, release));
-        send(exchange, lookUps(exchange, catalogues.current()).movers(earlier, period, body), format);
+        send(exchange, lookUps(exchange, body).movers(earlier, period, body), format);
     }
 
     private void series(Exchange exchange) throws IOException {
@@ -137,10 +140,7 @@ final class ReadEndpoints {
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per"));
-        send(
-                exchange,
-                lookUps(exchange, catalogues.current()).series(timeline(new Query(body.options())), body),
-                format);
+        send(exchange, lookUps(exchange, body).series(timeline(new Query(body.options())), body), format);
     }
 
     private Timeline timeline(Query query) {
@@ -225,6 +225,13 @@ final class ReadEndpoints {
 
     private LookUps lookUps(Exchange exchange, Catalogue catalogue) {
         return new LookUps(Environment.SYSTEM, counters, catalogue, new ReadRoom(exchange));
+    }
+
+    private LookUps lookUps(Exchange exchange, KeyListBody body) {
+        ReadRoom room = new ReadRoom(exchange);
+        // The blocks that the body was joined from are gone.
+        room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());
+        return new LookUps(Environment.SYSTEM, counters, catalogues.current(), room);
     }
 
     private Listings listings(Exchange exchange) {

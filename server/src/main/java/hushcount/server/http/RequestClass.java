@@ -29,7 +29,11 @@ enum RequestClass {
     }
 
     Admission newAdmission() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        return new Admission(mostRequests, heapBytes / partOfHeap, heapBytes / 3);
+        return newAdmission(Runtime.getRuntime().maxMemory());
+    }
+
+    Admission newAdmission(long heapBytes) {
+        long leastShareBytes = role == Role.ANALYST ? ReadEndpoints.SMALL_DOWNLOAD_HEAP_BYTES : 0;
+        return new Admission(mostRequests, heapBytes / partOfHeap, heapBytes / 3, leastShareBytes);
     }
 }

@@ -1,30 +1,41 @@
 package hushcount.server.read;
 
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The keys of a {@link KeyList} that share their values of {@code group_by}, by their positions. */
 final class Group {
+    /** The object, and the headers and padding of its arrays. */
     private static final int BYTES_WHEN_EMPTY = 72;
-    private static final int BYTES_PER_LABEL = 48;
 
-    private final List<String> labels;
+    private final byte[] packedLabels;
     private int[] keys = new int[1];
     private int size;
 
-    Group(List<String> labels) {
-        this.labels = labels;
+    Group(byte[] packedLabels) {
+        this.packedLabels = packedLabels;
     }
 
-    static long heapBytes(List<String> labels) {
-        return BYTES_WHEN_EMPTY
-                + labels.stream()
-                        .mapToLong(label -> BYTES_PER_LABEL + (long) Character.BYTES * label.length())
-                        .sum();
+    /** As strings, the labels of the most groups would outgrow the least heap. */
+    static byte[] pack(List<String> labels) {
+        ByteWriter packed = new ByteWriter();
+        labels.forEach(packed::writeString);
+        return packed.toByteArray();
+    }
+
+    long heapBytes() {
+        return BYTES_WHEN_EMPTY + packedLabels.length;
     }
 
     List<String> labels() {
+        List<String> labels = new ArrayList<>();
+        for (ByteReader packed = new ByteReader(packedLabels); packed.hasRemaining(); ) {
+            labels.add(packed.readString());
+        }
         return labels;
     }
 

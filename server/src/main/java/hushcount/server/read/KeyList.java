@@ -17,11 +17,10 @@ final class KeyList {
     /** Its array, and its places in the list and the map. */
     private static final int BYTES_PER_KEY = 124;
 
-    /** What only the work of finding repeats needs: a key's place in the map. */
+    /** What only the work of finding repeats needs: a key's or group's place in its map. */
     private static final int BYTES_PER_POSITION = 96;
 
     private static final int BYTES_PER_MEMBERSHIP = 32;
-    private static final int BYTES_PER_MAP_ENTRY = 36;
 
     private final Room room;
     private final Release release;
@@ -34,7 +33,7 @@ final class KeyList {
     private final List<List<Group>> memberships = new ArrayList<>();
 
     private final List<Group> groups = new ArrayList<>();
-    private final Map<List<String>, Group> byLabels = new HashMap<>();
+    private final Map<ByteBuffer, Group> byLabels = new HashMap<>();
     private final Map<ByteBuffer, Integer> positions = new HashMap<>();
     private final Map<Set<String>, Integer> keyIndexes = new HashMap<>();
     /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
@@ -68,7 +67,8 @@ final class KeyList {
                 group.add(key);
             }
         }
-        room.reuse((long) positions.size() * BYTES_PER_POSITION + (long) byLabels.size() * BYTES_PER_MAP_ENTRY);
+        room.reuse((long) (positions.size() + byLabels.size()) * BYTES_PER_POSITION
+                + (long) named * (BYTES_PER_MEMBERSHIP - 2 * Integer.BYTES));
         positions.clear();
         byLabels.clear();
         memberships.clear();
@@ -105,9 +105,11 @@ final class KeyList {
     }
 
     private Group groupOf(List<String> labels) {
-        return byLabels.computeIfAbsent(List.copyOf(labels), shared -> {
-            room.reserve(BYTES_PER_MAP_ENTRY + Group.heapBytes(shared));
-            return new Group(shared);
+        byte[] packed = Group.pack(labels);
+        return byLabels.computeIfAbsent(ByteBuffer.wrap(packed), _ -> {
+            Group group = new Group(packed);
+            room.reserve(BYTES_PER_POSITION + group.heapBytes());
+            return group;
         });
     }
 

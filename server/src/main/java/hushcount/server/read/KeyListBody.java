@@ -70,6 +70,10 @@ public final class KeyListBody {
         return options;
     }
 
+    public int bytes() {
+        return body.length;
+    }
+
     /** Its keys as they are given. One may stand for many of the catalogue's items. */
     int size() {
         return size;

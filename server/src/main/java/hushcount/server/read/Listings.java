@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers that name keys, and so hold listed keys only. */
 public final class Listings {
+    private static final int BYTES_PER_GROUP = 72;
+    private static final int BYTES_PER_LABEL = 48;
     /** So many published counts of listed keys are read at a time. */
     private static final int VALUES_AT_ONCE = 100_000;
 
@@ -115,7 +117,7 @@ public final class Listings {
         everyListed(stop, selection, filter).forEachOrdered(reading -> {
             for (List<String> group : groupsOf.apply(reading)) {
                 Sum sum = sums.computeIfAbsent(group, _ -> {
-                    room.reserve(Sum.HEAP_BYTES + Group.heapBytes(group));
+                    room.reserve(Sum.HEAP_BYTES + heapBytesOf(group));
                     return new Sum(figures, stop);
                 });
                 if (!searchChoosesGroups) {
@@ -305,5 +307,12 @@ public final class Listings {
             }
             return more;
         }
+    }
+
+    private static long heapBytesOf(List<String> labels) {
+        return BYTES_PER_GROUP
+                + labels.stream()
+                        .mapToLong(label -> BYTES_PER_LABEL + (long) Character.BYTES * label.length())
+                        .sum();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,20 @@ class AdmissionTest {
         growing.reserve(100);
         growing.reserve(100);
         assertThatCode(() -> admission.enter("a").reserve(100)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void onTheLeastHeapAShareHoldsADownload() throws Exception {
+        long heapBytes = 640L << 20;
+        for (var lane : Map.of(RequestClass.READ, heapBytes / 8, RequestClass.STREAM, heapBytes / 16)
+                .entrySet()) {
+            Admission admission = lane.getKey().newAdmission(heapBytes);
+            admission.enter("slow").reserve(lane.getValue());
+            admission.enter("slow").reserve(lane.getValue());
+
+            assertThatCode(() -> admission.enter("other").reserve(ReadEndpoints.SMALL_DOWNLOAD_HEAP_BYTES))
+                    .doesNotThrowAnyException();
+        }
     }
 
     @Test
