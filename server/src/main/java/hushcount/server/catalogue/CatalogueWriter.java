@@ -20,6 +20,9 @@ import java.util.function.LongConsumer;
 /** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap: 8 bytes a row. */
 public final class CatalogueWriter implements Closeable {
     public static final int MOST_MEBIBYTES = 2000;
+    /** Every answer that names an item holds and joins all its rows. */
+    private static final int MOST_ROWS_OF_ITEM = 1000;
+
     private static final int CELLS = 1 + Catalogue.DETAILS.size();
 
     private final Path path;
@@ -92,8 +95,24 @@ public final class CatalogueWriter implements Closeable {
                 index[row] = (long) Catalogue.hash(Catalogue.cell(written, at, cell)) << Integer.SIZE | at;
             }
             Arrays.sort(index);
+            if (cell == 0) {
+                requireFewRowsOfEachItem(index, written);
+            }
             for (long entry : index) {
                 out.writeLong(entry);
+            }
+        }
+    }
+
+    private void requireFewRowsOfEachItem(long[] index, Catalogue.Bytes written) {
+        for (int last = MOST_ROWS_OF_ITEM; last < index.length; last++) {
+            if (index[last] >> Integer.SIZE == index[last - MOST_ROWS_OF_ITEM] >> Integer.SIZE) {
+                String item = new String(Catalogue.cell(written, (int) index[last], 0), UTF_8);
+                throw new Refusal(
+                        400,
+                        ("The catalogue was not stored: the %s \"%s\" has more than 1,000 records, the limit."
+                                        + " Leave out repeats, and records whose id is a placeholder.")
+                                .formatted(field, item));
             }
         }
     }

@@ -61,6 +61,15 @@ class CatalogueTest extends WithStagedNode {
     }
 
     @Test
+    void anIdMayHaveAThousandRecordsAndNoMore() throws Exception {
+        String most = "track,title\nhit,Lanterns\n" + "UNKNOWN,Untitled\n".repeat(1000);
+
+        assertThat(store("", most).status()).isEqualTo(200);
+        assertThat(store("", most + "UNKNOWN,Another\n").refusal()).matches("400 .*UNKNOWN.*1,000 records.*");
+        assertThat(node.get("/v1/catalogue").json().get("rows").asInt()).isEqualTo(1001);
+    }
+
+    @Test
     void aCatalogueThatRotsGivesNoAnswer() throws Exception {
         Path file = Path.of(node.controller.catalogue.file());
         byte[] bytes = Files.readAllBytes(file);
