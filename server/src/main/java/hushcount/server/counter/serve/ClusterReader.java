@@ -82,9 +82,9 @@ public final class ClusterReader implements CounterReader {
     @Override
     public CompletableFuture<Page> listed(
             Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
-        int limit = Math.ceilDiv(PAGE_ROWS, day.proof().counterShards());
         int earlier = since == null ? Scan.NO_MINUTE : minuteOfDay(day, since);
-        Scan scan = new Scan(minuteOfDay(day, minute), earlier, filter, false, new Row(after, 0, 0), limit);
+        Scan scan = new Scan(
+                minuteOfDay(day, minute), earlier, filter, false, new Row(after, 0, 0), pageRowsOfShard(day.proof()));
         return page(topology, day.proof(), scan);
     }
 
@@ -132,9 +132,7 @@ public final class ClusterReader implements CounterReader {
         if (n < 1 || n > MOST_TOP_ROWS) {
             throw new IllegalArgumentException("a top has 1 to " + MOST_TOP_ROWS + " rows");
         }
-        // Keys are spread evenly, so one page of this many rows a shard nearly always holds the first n.
-        int limit = Math.min(n, 2 * n / day.proof().counterShards() + 16);
-        Scan first = new Scan(minuteOfDay(day, minute), since, filter, true, null, limit);
+        Scan first = new Scan(minuteOfDay(day, minute), since, filter, true, null, topRowsOfShard(day.proof(), n));
         return largest(topology, day.proof(), first, n, new ArrayList<>());
     }
 
@@ -143,9 +141,24 @@ public final class ClusterReader implements CounterReader {
         return page(topology, proof, scan).thenCompose(page -> {
             rows.addAll(page.rows());
             return rows.size() < n && !page.last()
-                    ? largest(topology, proof, scan.continuedAfter(rows.getLast()), n, rows)
+                    ? largest(topology, proof, nextScan(proof, scan, n, rows.getLast()), n, rows)
                     : CompletableFuture.completedFuture(List.copyOf(rows.subList(0, Math.min(n, rows.size()))));
         });
+    }
+
+    private static int pageRowsOfShard(Publication proof) {
+        return Math.ceilDiv(PAGE_ROWS, proof.counterShards());
+    }
+
+    /** Keys are spread evenly, so this many rows a shard nearly always hold the first n. */
+    private static int topRowsOfShard(Publication proof, int n) {
+        return Math.min(n, 2 * n / proof.counterShards() + 16);
+    }
+
+    /** Leaves room for keys as long as the last, since a shard may have to work out its release anew for each round. */
+    private static Scan nextScan(Publication proof, Scan scan, int n, Row last) {
+        int wanted = topRowsOfShard(proof, n) * Math.ceilDiv(last.key().length, Scan.ROW_BYTES);
+        return scan.continuedAfter(last, Math.max(scan.limit(), Math.min(wanted, pageRowsOfShard(proof))));
     }
 
     private CompletableFuture<Page> page(Topology topology, Publication proof, Scan scan) {

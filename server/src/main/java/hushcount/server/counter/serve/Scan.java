@@ -28,6 +28,9 @@ record Scan(
         int limit) {
     static final int NO_MINUTE = -1;
 
+    /** For each row of the limit. It keeps a shard's answer small when keys are long, and the caller asks again. */
+    static final int ROW_BYTES = 64;
+
     /** One shard's next rows in order, and whether it has more. */
     record Answer(List<Row> rows, boolean more) {
         byte[] encode() {
@@ -50,8 +53,17 @@ record Scan(
         return largestFirst ? Row.LARGEST_FIRST : Row.BY_KEY;
     }
 
-    Scan continuedAfter(Row last) {
-        return new Scan(minute, since, filter, largestFirst, last, limit);
+    /** How many of these next rows one answer holds. */
+    int rowsThatFit(List<Row> rows) {
+        int size = 0;
+        for (long room = (long) limit * ROW_BYTES; size < Math.min(rows.size(), limit) && room > 0; ) {
+            room -= rows.get(size++).key().length;
+        }
+        return size;
+    }
+
+    Scan continuedAfter(Row last, int nextLimit) {
+        return new Scan(minute, since, filter, largestFirst, last, nextLimit);
     }
 
     byte[] encode() {

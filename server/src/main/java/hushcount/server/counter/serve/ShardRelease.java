@@ -23,9 +23,6 @@ import java.util.function.IntPredicate;
 
 /** One shard's listed keys of one key index at one minute, in order, with their published counts. It never changes. */
 final class ShardRelease {
-    /** Keeps a shard's answer small when keys are long. The caller asks again. */
-    private static final int ROW_BYTES = 64;
-
     private final Plan plan;
     private final Salts salts;
     private final byte[] keys;
@@ -73,10 +70,7 @@ final class ShardRelease {
         IntPredicate matches =
                 row -> scan.filter().matches(keys, starts[row], starts[row + 1] - starts[row], catalogue);
         List<Row> rows = scan.largestFirst() ? largest(scan, matches) : following(scan, matches);
-        int size = 0;
-        for (long room = (long) scan.limit() * ROW_BYTES; size < Math.min(rows.size(), scan.limit()) && room > 0; ) {
-            room -= rows.get(size++).key().length;
-        }
+        int size = scan.rowsThatFit(rows);
         return new Scan.Answer(
                 rows.stream().limit(size).map(row -> completed(row, scan)).toList(), size < rows.size());
     }

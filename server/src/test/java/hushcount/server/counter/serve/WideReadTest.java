@@ -29,6 +29,7 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +38,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -72,6 +75,8 @@ class WideReadTest implements Peers {
             this);
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicInteger parts = new AtomicInteger();
+    private final Set<ByteBuffer> questions = ConcurrentHashMap.newKeySet();
+    private volatile List<List<Row>> shardRows = ROWS;
 
     @Test
     void aTopAndASearchAskEachShardOnceAndAllAtOnce() {
@@ -82,6 +87,27 @@ class WideReadTest implements Peers {
                 .hasSize(10_000);
         assertThat(inOneRound(reader.top(topology, day, 0, new KeyFilter(0, Map.of(), "t12345"), 20)))
                 .hasSize(11);
+    }
+
+    @Test
+    void aTopOfLongKeysTakesTwoRounds() {
+        shardRows = IntStream.range(0, SHARDS)
+                .mapToObj(shard -> ROWS.get(shard).reversed().stream()
+                        .limit(20)
+                        .map(row -> new Row(
+                                KeyCodec.encode(0, List.of("%01024d".formatted(row.count()), "US")), row.count(), 0))
+                        .toList())
+                .toList();
+        CompletableFuture<List<Row>> top = reader.top(topology, day, 0, KeyFilter.all(0), 100);
+        Eventually.await("the top", () -> {
+            for (Runnable answer; (answer = waiting.poll()) != null; ) {
+                answer.run();
+            }
+            return top.isDone();
+        });
+
+        assertThat(top.join()).hasSize(100).last().extracting(Row::count).isEqualTo(KEYS - 100L);
+        assertThat(questions).hasSize(2);
     }
 
     @Test
@@ -140,14 +166,16 @@ class WideReadTest implements Peers {
                         request.parts().isEmpty() ? Runnable::run : waiting::add);
     }
 
-    private static byte[] scan(ReadRequest.Part part) {
+    private byte[] scan(ReadRequest.Part part) {
+        questions.add(ByteBuffer.wrap(part.question()));
         Scan scan = Scan.decode(new ByteReader(part.question()));
-        List<Row> rows = ROWS.get(part.shard()).stream()
+        List<Row> rows = shardRows.get(part.shard()).stream()
                 .filter(row -> scan.filter().matches(row.key(), 0, row.key().length, Catalogue.EMPTY))
                 .filter(row -> scan.after() == null || scan.order().compare(row, scan.after()) > 0)
                 .sorted(scan.order())
                 .toList();
-        return new Scan.Answer(rows.stream().limit(scan.limit()).toList(), rows.size() > scan.limit()).encode();
+        int size = scan.rowsThatFit(rows);
+        return new Scan.Answer(rows.subList(0, size), rows.size() > size).encode();
     }
 
     private static byte[] lookUp(ReadRequest.Part part) {
