@@ -129,18 +129,22 @@ public final class SchemaRegistry {
     private Optional<JsonNode> getOnce(String path) throws IOException {
         HttpResponse<byte[]> response = fetch(path);
         int status = response.statusCode();
+        // A proxy gives these statuses too, but not with one of the registry's codes, such as 401 or 40401.
+        boolean registrysOwn = jsonOf(response)
+                .map(error -> error.path("error_code").asInt(0))
+                .filter(code -> code / 100 == status || (code == status && status != 404))
+                .isPresent();
         if (status == 401 || status == 403) {
-            throw new Failure("the schema registry refuses the login. Give it in --kafka-config, as"
-                    + " basic.auth.user.info=USER:PASSWORD.");
+            String advice = "Give it in --kafka-config, as basic.auth.user.info=USER:PASSWORD.";
+            if (registrysOwn) {
+                throw new Failure("the schema registry refuses the login. " + advice);
+            }
+            throw new IOException("it or a proxy refuses the login, with status " + status + ". " + advice);
         }
         if (status == 200) {
             return Optional.of(jsonOf(response).orElseThrow(() -> new IOException("its answer is not JSON")));
         }
-        // A proxy without a backend answers 404 too, but not with one of the registry's codes, 40401 and up.
-        if (status == 404
-                && jsonOf(response)
-                        .filter(error -> error.path("error_code").asInt(0) / 100 == status)
-                        .isPresent()) {
+        if (status == 404 && registrysOwn) {
             return Optional.empty();
         }
         throw new IOException("it answers with status " + status);

@@ -3,6 +3,7 @@ package hushcount.cli.kafka.registry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ListValue;
@@ -194,6 +195,17 @@ class RegistryRecordsTest {
         assertThatIOException()
                 .isThrownBy(() -> read(99, FIRST_TYPE, "track"))
                 .isInstanceOf(RegistryRecords.NoSchema.class);
+    }
+
+    @Test
+    void onlyTheRegistrysOwnRefusalOfTheLoginEndsTheCommand() throws IOException {
+        int schema = register("JSON", "{}");
+        troubles.add(exchange -> reply(exchange, 403, "Forbidden".getBytes(UTF_8)));
+
+        assertThat(read(schema, ByteString.copyFromUtf8("{\"track\": \"t\"}"), "track"))
+                .isEqualTo("t");
+        troubles.add(exchange -> reply(exchange, 401, Json.write(Map.of("error_code", 401))));
+        assertThatThrownBy(() -> read(99, FIRST_TYPE, "track")).hasMessageContaining("refuses the login");
     }
 
     @Test
