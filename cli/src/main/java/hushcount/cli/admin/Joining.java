@@ -1,33 +1,59 @@
 package hushcount.cli.admin;
 
 import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.Hosts;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.formats.Json;
 import hushcount.server.identity.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The ids and ports that an order chose for new nodes. They are noted before the cluster hears of them, so that the same
- * order, given again, finishes the work and adds no others.
+ * order, given again, finishes the work and adds no others, whatever orders came between.
  *
  * @param added how many of the nodes are in the cluster and have had their folders written
  */
 record Joining(List<String> order, List<NodeAddress> nodes, int added) {
-    static Optional<Joining> last(ClusterDirectory directory) throws IOException {
-        Path file = file(directory);
-        return Files.exists(file) ? Optional.of(Json.read(Files.readAllBytes(file), Joining.class)) : Optional.empty();
+    static Optional<Joining> find(List<String> order, ClusterDirectory directory) throws IOException {
+        return all(directory).stream()
+                .filter(noted -> noted.order.equals(order))
+                .findFirst();
     }
 
-    static void forget(ClusterDirectory directory) throws IOException {
-        Files.delete(file(directory));
+    /** Whether a later order has given one of its ids or ports to another node. */
+    boolean clashesWith(List<NodeAddress> members) {
+        return nodes.stream()
+                .filter(node -> !members.contains(node))
+                .anyMatch(node -> members.stream()
+                        .anyMatch(member -> member.id().equals(node.id())
+                                ? !Hosts.overlap(member, node)
+                                : Hosts.overlap(member, node)));
+    }
+
+    void forget(ClusterDirectory directory) throws IOException {
+        PrivateFiles.writeJson(file(directory), others(directory));
     }
 
     void save(ClusterDirectory directory) throws IOException {
-        PrivateFiles.writeJson(file(directory), this);
+        List<Joining> noted = new ArrayList<>(others(directory));
+        noted.add(this);
+        PrivateFiles.writeJson(file(directory), noted);
+    }
+
+    private List<Joining> others(ClusterDirectory directory) throws IOException {
+        return all(directory).stream()
+                .filter(noted -> !noted.order.equals(order))
+                .toList();
+    }
+
+    private static List<Joining> all(ClusterDirectory directory) throws IOException {
+        Path file = file(directory);
+        return Files.exists(file) ? List.of(Json.read(Files.readAllBytes(file), Joining[].class)) : List.of();
     }
 
     private static Path file(ClusterDirectory directory) {

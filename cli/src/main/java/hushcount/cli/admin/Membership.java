@@ -41,28 +41,30 @@ final class Membership {
 
     void add(List<String> hosts, @Nullable String chosenId) throws IOException {
         askCluster();
-        join("add-node", hosts, chosenId);
+        Joining done = join("add-node", hosts, chosenId);
         // Two nodes may share a machine, so once it is carried out, the same order means another node.
-        Joining.forget(directory());
+        done.forget(directory());
     }
 
     /** Checks every host, and the authority's key, before it adds any. */
-    private void join(String purpose, List<String> hosts, @Nullable String chosenId) throws IOException {
+    private Joining join(String purpose, List<String> hosts, @Nullable String chosenId) throws IOException {
         ClusterDirectory directory = directory();
         var _ = directory.authority();
         List<String> order = Stream.concat(Stream.of(purpose, Objects.toString(chosenId, "")), hosts.stream())
                 .toList();
         Set<String> removed = api.removedNodes();
-        Joining begun = Joining.last(directory)
-                .filter(last -> last.order().equals(order))
-                .filter(last -> last.nodes().stream().noneMatch(node -> removed.contains(node.id())))
+        Joining begun = Joining.find(order, directory)
+                .filter(noted -> !noted.clashesWith(members))
+                .filter(noted -> noted.nodes().stream().noneMatch(node -> removed.contains(node.id())))
                 .orElse(null);
         List<NodeAddress> nodes = begun == null ? plan(hosts, chosenId, directory, removed) : begun.nodes();
         for (int added = begun == null ? 0 : begun.added(); added < nodes.size(); added++) {
             new Joining(order, nodes, added).save(directory);
             admit(nodes.get(added), directory);
         }
-        new Joining(order, nodes, nodes.size()).save(directory);
+        Joining done = new Joining(order, nodes, nodes.size());
+        done.save(directory);
+        return done;
     }
 
     private List<NodeAddress> plan(

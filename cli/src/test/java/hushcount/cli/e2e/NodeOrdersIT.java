@@ -54,6 +54,11 @@ class NodeOrdersIT {
             cli.run(replace).ok();
             assertThat(folder.node("n4").config()).exists();
             assertThat(ids(cluster)).containsExactly("n1", "n2", "n3", "n4");
+
+            cli.run("admin", "replace", "n2", "127.0.0.1", "--dir", "c").ok();
+            cli.run("admin", "add-node", "127.0.0.1", "--dir", "c").ok();
+            cli.run(replace).ok();
+            assertThat(ids(cluster)).containsExactly("n1", "n2", "n3", "n4", "n5", "n6");
         }
     }
 
