@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -178,8 +179,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Members never share ports, so of two nodes that do, one was removed before the other came. */
-    private static List<NodeDirectory> withoutDisplaced(ClusterDirectory directory) throws IOException {
-        List<NodeAddress> known = directory.knownNodes();
+    static List<NodeDirectory> withoutDisplaced(ClusterDirectory directory) throws IOException {
+        // A folder of 2.0.0 records the founders as its members for good.
+        List<NodeAddress> founders = directory.template().genesis().nodes();
+        List<NodeAddress> known = directory.knownNodes().stream()
+                .sorted(Comparator.comparing(founders::contains))
+                .toList();
         return directory.nodes().stream()
                 .filter(folder -> {
                     NodeAddress node =
