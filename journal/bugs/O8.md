@@ -12,4 +12,6 @@
 
 **Tests.** `BackupsTest.aRestoreOffersNothingToAHolderThatIsSilent`.
 
-**Left.** A command whose first node is the paused one still waits two minutes, and fails. `PausedNodeTest` shows that.
+**A paused first node** made any command wait two minutes and fail. Now, after 2 s without an answer, the command asks that node's `/healthz`. If that is silent
+for 5 s and another node's is not, a request that may be repeated goes on to the next. With the first of three nodes paused, `status` and `top` took 8 s.
+`PausedNodeTest` shows it.

@@ -20,7 +20,6 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -28,9 +27,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -51,7 +52,7 @@ public final class Api {
     private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(45);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
-    private final HttpClient http;
+    private final PauseWatch watch;
     private final List<URI> urls;
     private final String token;
     private volatile int current;
@@ -85,7 +86,7 @@ public final class Api {
     }
 
     public Api(HttpClient http, List<URI> urls, String token) {
-        this.http = http;
+        watch = new PauseWatch(http);
         this.urls = List.copyOf(urls);
         this.token = token;
     }
@@ -120,12 +121,12 @@ public final class Api {
 
     /** One try, at the first node that takes the connection. */
     public Response get(String path) {
-        return whole(exchange(path, request()));
+        return whole(exchange(path, request(), true));
     }
 
     /** One try, at the first node that takes the connection. */
     public Response post(String path, String contentType, byte[] body) {
-        return whole(exchange(path, posting(contentType, body)));
+        return whole(exchange(path, posting(contentType, body), false));
     }
 
     public Response post(String path, Object json) {
@@ -245,7 +246,7 @@ public final class Api {
         Deadline deadline = Deadline.after(patience);
         while (true) {
             try {
-                HttpResponse<InputStream> response = exchange(path, request);
+                HttpResponse<InputStream> response = exchange(path, request, true);
                 if (!asksToRetry(response.statusCode()) || deadline.passed()) {
                     return response;
                 }
@@ -261,17 +262,22 @@ public final class Api {
         }
     }
 
-    private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request) {
+    private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request, boolean mayRepeat) {
         request.setHeader("Authorization", "Bearer " + token);
         int first = current;
         for (int i = 0; i < urls.size(); i++) {
             int index = (first + i) % urls.size();
             URI url = urls.get(index);
             try {
-                HttpResponse<InputStream> response =
-                        http.send(request.uri(url.resolve(path)).build(), BodyHandlers.ofInputStream());
-                current = index;
-                return response;
+                List<URI> untried = IntStream.range(i + 1, mayRepeat ? urls.size() : 0)
+                        .mapToObj(later -> urls.get((first + later) % urls.size()))
+                        .toList();
+                Optional<HttpResponse<InputStream>> response =
+                        watch.send(request.uri(url.resolve(path)).build(), untried);
+                if (response.isPresent()) {
+                    current = index;
+                    return response.get();
+                }
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
             } catch (IOException e) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 @Lengthy
 class PausedNodeTest {
     @Test
-    @KnownBug(ids = "O8", shownBy = "an answer from the healthy node")
     void aCommandAsksAnotherNodeIfTheFirstIsPaused() throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         HttpServer healthy = HttpServer.create(new InetSocketAddress(loopback, 0), 0);
