@@ -54,7 +54,7 @@ final class Offsets implements ConsumerRebalanceListener {
 
     /** Notes that the destination has been given all that comes before these offsets. */
     void advance(Map<TopicPartition, OffsetAndMetadata> next) {
-        read.putAll(next);
+        next.forEach((partition, offset) -> read.put(partition, ConsumerGroup.marked(offset)));
     }
 
     /** The receipt is for all that was given so far. */

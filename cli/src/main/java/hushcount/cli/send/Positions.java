@@ -4,6 +4,8 @@ import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -14,9 +16,14 @@ import org.apache.kafka.common.TopicPartition;
 /** Says where to read a partition in which the group has no valid offset. Kafka's client would skip a gap in silence. */
 final class Positions {
     private final Consumer<?, ?> consumer;
+    private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
     private final boolean mayPassGaps;
 
-    Positions(Consumer<?, ?> consumer, boolean mayPassGaps) {
+    Positions(
+            Consumer<?, ?> consumer,
+            Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets,
+            boolean mayPassGaps) {
+        this.formerOffsets = formerOffsets;
         this.consumer = consumer;
         this.mayPassGaps = mayPassGaps;
     }
@@ -27,10 +34,16 @@ final class Positions {
         Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
         Map<TopicPartition, Long> offsets = problem instanceof OffsetOutOfRangeException outside
                 ? resume(outside, destination)
-                : consumer.beginningOffsets(problem.partitions());
+                : begin(problem.partitions());
         offsets.forEach((partition, offset) -> next.put(partition, new OffsetAndMetadata(offset)));
         next.forEach(consumer::seek);
         return next;
+    }
+
+    private Map<TopicPartition, Long> begin(Set<TopicPartition> partitions) {
+        Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(partitions));
+        offsets.putAll(formerOffsets.apply(partitions));
+        return offsets;
     }
 
     private Map<TopicPartition, Long> resume(OffsetOutOfRangeException problem, Destination destination)

@@ -116,8 +116,8 @@ public final class SendCommand implements Callable<Integer> {
                 Refusals refusals = options.refusedTopic == null || dryRun
                         ? refused.open(List.of())
                         : new RefusalTopic(kafka, options.refusedTopic)) {
-            String group = options.group != null ? options.group : kafka.property("group.id", defaultGroup());
-            System.err.println("Reading " + options.topic() + " in the consumer group " + group + ".");
+            ConsumerGroup group = group(options, kafka);
+            System.err.println("Reading " + options.topic() + " in the consumer group " + group.name() + ".");
             TopicRecords records = new TopicRecords(
                     new RecordReader.Rules(
                             rules(client, !options.idsFromOffsets),
@@ -152,15 +152,18 @@ public final class SendCommand implements Callable<Integer> {
                         Progress::note));
     }
 
-    /** Two clusters in one group would each get a part of the topic. */
-    private String defaultGroup() throws IOException {
-        return "hushcount-"
-                + connection
-                        .api(Role.INGEST)
-                        .read("/v1/ingest/cluster")
-                        .require()
-                        .required("cluster")
-                        .asString();
+    private ConsumerGroup group(TopicOptions options, Kafka kafka) throws IOException {
+        String chosen = options.group != null ? options.group : kafka.property("group.id", "");
+        if (!chosen.isEmpty()) {
+            return ConsumerGroup.named(chosen);
+        }
+        String cluster = connection
+                .api(Role.INGEST)
+                .read("/v1/ingest/cluster")
+                .require()
+                .required("cluster")
+                .asString();
+        return ConsumerGroup.byDefault(cluster, layoutOptions.conditions);
     }
 
     private int send(Source source, HushcountClient client, Refusals refusals) throws IOException {

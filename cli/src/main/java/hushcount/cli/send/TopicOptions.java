@@ -11,7 +11,8 @@ final class TopicOptions extends KafkaOptions {
     @Option(
             names = "--group",
             paramLabel = "GROUP",
-            description = "The consumer group (default: group.id in --kafka-config, else hushcount-CLUSTER_ID).")
+            description = "The consumer group (default: group.id in --kafka-config, else one for this cluster"
+                    + " and --where).")
     @Nullable
     String group;
 

@@ -27,7 +27,7 @@ final class TopicSource implements Source {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
     private final Kafka kafka;
-    private final String group;
+    private final ConsumerGroup group;
     private final TopicOptions options;
     private final Refusals refusals;
     private final boolean dryRun;
@@ -38,7 +38,12 @@ final class TopicSource implements Source {
     private volatile boolean stopped;
 
     TopicSource(
-            Kafka kafka, String group, TopicOptions options, TopicRecords records, Refusals refusals, boolean dryRun) {
+            Kafka kafka,
+            ConsumerGroup group,
+            TopicOptions options,
+            TopicRecords records,
+            Refusals refusals,
+            boolean dryRun) {
         this.kafka = kafka;
         this.group = group;
         this.options = options;
@@ -51,7 +56,7 @@ final class TopicSource implements Source {
     public void sendTo(Destination destination) throws IOException {
         // Closing the consumer may commit, which needs the admin.
         Admin admin = kafka.admin();
-        try (Consumer<byte[], byte[]> consumer = kafka.consumer(group)) {
+        try (Consumer<byte[], byte[]> consumer = kafka.consumer(group.name())) {
             Reading reading = new Reading(consumer, destination);
             if (dryRun) {
                 reading.rehearse();
@@ -74,7 +79,8 @@ final class TopicSource implements Source {
             this.consumer = consumer;
             this.destination = destination;
             ends = consumer.endOffsets(kafka.partitions(consumer, options.topic()));
-            positions = new Positions(consumer, dryRun || refusals.needsRecords());
+            positions = new Positions(
+                    consumer, partitions -> group.formerOffsets(kafka, partitions), dryRun || refusals.needsRecords());
         }
 
         void rehearse() throws IOException {
