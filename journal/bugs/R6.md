@@ -12,4 +12,8 @@ pauses at a line's end. Files and HTTP bodies are read as before.
 **Cost.** The rows after a stray quote wait 5 s. A cell that holds forged rows is read as rows if its writer stops at one of their line ends for that
 long.
 
-**Tests.** `OpenPipeTest.aStrayQuoteCostsOnlyItsLine`.
+**Why that stays.** While the pipe pauses, the bytes of a stray quote before sound rows, and of an unfinished cell with forged rows, can be the same. A reader
+that sends the first sends the second. One that waits holds up a live pipe for up to 8 MiB, until its rows are late. One that refuses the lines so far must also
+refuse all that follow, since they may still be in the cell. A stray quote is the commoner fault, and NDJSON has neither.
+
+**Tests.** `OpenPipeTest.aStrayQuoteCostsOnlyItsLine`. `aCellWhoseWriterPausesInsideItIsNotReadAsRows` is expected to fail.

@@ -1,0 +1,22 @@
+# N10: a missed deadline can show on average whether keys were played
+
+**Found by** the privacy audit's timing measurements. It is open.
+
+**Measured.** One node on two cores of a shared 32-core machine at a load of about 50, with 20,000 played keys. A coin chose played or unplayed keys for each
+`POST /v1/counts`, for 100 s a row. The margins are of 99%.
+
+| Keys | Callers | Requests | Mean ms, played | Unplayed | Difference |
+|---|---|---|---|---|---|
+| 100 | 4 | 28,793 | 13.623 | 13.601 | 0.022 ± 0.051 |
+| 100 | 12 | 50,181 | 23.520 | 23.545 | -0.025 ± 0.095 |
+| 5,000 | 4 | 2,409 | 152.0 | 151.8 | 0.2 ± 2.8 |
+
+No difference showed. But the margins do not exclude the 0.045 ms by which the work for 100 keys differs, and the load was not tuned to the deadline.
+
+**Why padding cannot close it.** An answer cannot leave before its work is done, and load makes the work as long as one likes. So the padded time must rise
+somewhere as the work grows. Under a load that puts the work near that point, the longer work crosses it more often.
+
+**Considered, not built.** Deadlines that double for all callers after a miss give fewer such points, but not none, and one pause would slow every reader.
+Refusing a look-up that misses its deadline shows the same bit. Only work of exactly equal length closes it, which caches and the JVM do not allow.
+
+**Test.** `MissedDeadlineTest` shows it, and is expected to fail.
