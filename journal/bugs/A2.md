@@ -10,10 +10,10 @@
 of 2.0.0. The main key alone would have changed them, and can change itself; user and time alone would merge the plays of histories that have only
 minutes.
 
-**Left.** An event of a day that has no plan yet takes the newest day's fields. It is early, unless it then waits for half an hour or the plan is that
-late. If that day's fields differ and the event is sent again, it can count twice. So can an event whose later export lacks one of its own day's
-fields.
+Two records could still get a second id, and both are now kept from counting. One of a later day without a plan is sent with the last time that an event can
+have, so it is `early` however long it waits. One that lacks a field of its own day is invalid: two exports that share only user and time cannot be matched.
 
-**Cost.** `--ids-from-content` asks the cluster once a day, and waits if today has no plan.
+**Cost.** `--ids-from-content` asks the cluster once a day, and waits if today has no plan. A producer must keep a dropped field in events of the
+days before.
 
-**Tests.** `ConnectorIT.idsFromContentStayTheSameWhileAFieldComesAndGoes`.
+**Tests.** `ConnectorIT.idsFromContentStayTheSameWhileAFieldComesAndGoes`, `RowRulesTest`.

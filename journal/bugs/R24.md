@@ -10,8 +10,8 @@ itself exited with 1, not 2.
 **Fix.** The export prints through a stream that throws, and ends once it has walked to its last minute. Options that are wrong whatever any file or
 cluster holds raise `Failure.misuse`.
 
-**Left.** A wrong URL, which may come from the environment, and the few checks that library code makes, such as of `--time-format`, still exit with 1.
+A wrong `--url`, `--time-format` or `--test-clock`, and a `--refused` that names an input, are among them. A wrong `HUSHCOUNT_URL` is no command line, and gives 1.
 
 **Cost.** None.
 
-**Tests.** `FollowIT`. Two checks in `CommandsIT` expected the exit code 1 for misuse, and now expect 2.
+**Tests.** `FollowIT`, `ConnectionTest`, `RowRulesTest`. Two checks in `CommandsIT` and one in `UpIT` expected the exit code 1 for misuse, and now expect 2.

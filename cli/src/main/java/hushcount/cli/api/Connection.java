@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -80,9 +82,13 @@ public final class Connection {
         if (urls == null && dir != null) {
             return Access.read(dir).urls();
         }
-        return Optional.ofNullable(urls)
-                .or(() -> environment("HUSHCOUNT_URL").map(list -> List.of(list.split(","))))
-                .map(texts -> texts.stream().map(Connection::url).toList())
+        if (urls != null) {
+            return urls.stream().map(text -> url(text, Failure::misuse)).toList();
+        }
+        return environment("HUSHCOUNT_URL")
+                .map(list -> Stream.of(list.split(","))
+                        .map(text -> url(text, Failure::new))
+                        .toList())
                 .orElse(List.of(DEFAULT_URL));
     }
 
@@ -115,19 +121,19 @@ public final class Connection {
         return Optional.ofNullable(System.getenv(name)).map(String::strip).filter(value -> !value.isEmpty());
     }
 
-    static URI url(String text) {
+    static URI url(String text, Function<String, Failure> refusal) {
         try {
             URI url = new URI(text.strip());
             if (url.getHost() != null && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
                 if (url.getScheme().equals("http") && !isLoopback(url.getHost())) {
-                    throw new Failure(url + " would carry the token in clear text. Beyond loopback, use https://");
+                    throw refusal.apply(url + " would carry the token in clear text. Beyond loopback, use https://");
                 }
                 return url;
             }
         } catch (URISyntaxException e) {
             // Reported below.
         }
-        throw new Failure("'" + text + "' is not a node's URL, such as " + DEFAULT_URL);
+        throw refusal.apply("'" + text + "' is not a node's URL, such as " + DEFAULT_URL);
     }
 
     /** Judged by the name alone, which need not resolve on this machine. */

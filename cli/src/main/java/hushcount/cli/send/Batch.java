@@ -75,7 +75,7 @@ final class Batch {
             for (int column = 0; column < row.columns(); column++) {
                 buffer.set(column, row.array(column), row.offset(column), row.length(column));
             }
-            buffer.add(row.timeMillis());
+            buffer.add(row.timeToSendMillis());
         } else if (row.dependsOnFields()) {
             buffer.addUnread(problem);
         } else {

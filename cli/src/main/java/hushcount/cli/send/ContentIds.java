@@ -18,32 +18,38 @@ import java.util.function.IntFunction;
  */
 final class ContentIds {
     private static final int ID_BYTES = 16;
-    private static final byte[] NOTHING = {};
 
     private ContentIds() {}
 
-    /** {@code otherValue} is asked for a field that the row was not read by. */
-    static byte[] of(Row row, IntFunction<List<String>> fieldsOfDay, Function<String, Optional<byte[]>> otherValue) {
+    /**
+     * A row that might get another id when it is sent again is kept from counting.
+     *
+     * @param fieldsOfDay empty for a day to come that has no plan yet
+     * @param otherValue is asked for a field that the row was not read by
+     */
+    static void give(
+            Row row, IntFunction<Optional<List<String>>> fieldsOfDay, Function<String, Optional<byte[]>> otherValue) {
+        Optional<List<String>> planned = fieldsOfDay.apply(Minutes.day(Minutes.of(row.timeMillis())));
+        if (planned.isEmpty()) {
+            row.keepEarly();
+        }
         ByteWriter content = new ByteWriter().writeLong(row.timeMillis());
         write(row, Row.USER, content);
-        boolean lacksField = false;
-        for (String field : fieldsOfDay.apply(Minutes.day(Minutes.of(row.timeMillis())))) {
+        for (String field : planned.orElse(row.fields())) {
             int index = row.fields().indexOf(field);
             if (index >= 0) {
                 write(row, Row.FIRST_FIELD + index, content);
-            } else {
-                Optional<byte[]> value = otherValue.apply(field);
-                lacksField |= value.isEmpty();
-                content.writeBytes(value.orElse(NOTHING));
+                continue;
             }
-        }
-        if (lacksField) {
-            // Only the fields that replaced it can tell such plays apart.
-            for (int column = Row.FIRST_FIELD; column < row.columns(); column++) {
-                write(row, column, content);
+            Optional<byte[]> value = otherValue.apply(field);
+            if (value.isEmpty()) {
+                row.refuse("--ids-from-content needs \"" + field + "\", which was a key field on the event's day");
+                return;
             }
+            content.writeBytes(value.get());
         }
-        return HexFormat.of().formatHex(sha256(content), 0, ID_BYTES).getBytes(US_ASCII);
+        byte[] id = HexFormat.of().formatHex(sha256(content), 0, ID_BYTES).getBytes(US_ASCII);
+        row.set(Row.EVENT_ID, id, 0, id.length);
     }
 
     private static void write(Row row, int column, ByteWriter content) {

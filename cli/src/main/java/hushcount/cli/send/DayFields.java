@@ -7,6 +7,7 @@ import hushcount.formats.Json;
 import hushcount.server.ingest.PlannedFields;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,13 @@ final class DayFields {
         return Json.MAPPER.treeToValue(api.read(PlannedFields.HTTP_PATH).require(), PlannedFields.class);
     }
 
-    /** An event of a day that is neither planned nor due is early, and takes the newest fields. */
-    List<String> of(int day) {
+    /** Empty for a day that is neither planned nor due. */
+    Optional<List<String>> of(int day) {
         if (!known.reaches(day)) {
             learnOf(day);
         }
-        return known.nearest(day);
+        PlannedFields plans = known;
+        return plans.reaches(day) ? Optional.of(plans.nearest(day)) : Optional.empty();
     }
 
     private synchronized void learnOf(int day) {

@@ -37,6 +37,9 @@ public record FileSource(Path file) {
                 PipeInput pipe = new PipeInput(raw, destination);
                 InputStream in = inflated(pipe)) {
             EventReader reader = EventReader.open(in, rules.format(), rules.layout(row.fields()), pipe);
+            if (rules.followsCluster()) {
+                reader.allowAbsentFields();
+            }
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
                 if (event.isSkipped()) {
                     destination.skip();

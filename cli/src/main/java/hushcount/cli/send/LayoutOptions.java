@@ -93,7 +93,7 @@ public final class LayoutOptions {
                     TimeFormat.fromOptions(unit, zone, pattern),
                     readIds && !idsFromContent);
         } catch (IllegalArgumentException e) {
-            throw new Failure("--time-format", e);
+            throw Failure.misuse("--time-format: " + Failure.describe(e));
         }
     }
 }

@@ -23,7 +23,7 @@ public final class RefusalOptions {
         }
         for (FileSource input : inputs) {
             if (Files.exists(file) && !input.isStandardInput() && Files.isSameFile(file, input.file())) {
-                throw new Failure("--refused names an input file");
+                throw Failure.misuse("--refused names an input file");
             }
         }
         return new RefusalFile(file);

@@ -36,6 +36,7 @@ public final class Row {
     private long timeMillis;
     private @Nullable String problem;
     private boolean dependsOnFields;
+    private boolean early;
     private Rereader rereader = NOT_AGAIN;
     private Supplier<byte[]> raw = () -> NOTHING;
 
@@ -55,6 +56,7 @@ public final class Row {
         raw = newRaw;
         problem = null;
         dependsOnFields = true;
+        early = false;
     }
 
     /** Takes all but the id, which not every source reads from its records. */
@@ -108,6 +110,15 @@ public final class Row {
     /** False if it is invalid by any fields. */
     boolean dependsOnFields() {
         return dependsOnFields;
+    }
+
+    /** Has the cluster refuse it as early, however long it waits to be sent. */
+    void keepEarly() {
+        early = true;
+    }
+
+    long timeToSendMillis() {
+        return early ? EventRules.nearestTime(Long.MAX_VALUE) : timeMillis;
     }
 
     public void refuse(String reason) {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowRules {
     private final LayoutOptions options;
     private final boolean readIds;
+    private final boolean followsCluster;
     private final Supplier<List<String>> needed;
-    private final IntFunction<List<String>> fieldsOfDay;
+    private final IntFunction<Optional<List<String>>> fieldsOfDay;
     private final Map<List<String>, EventLayout> layouts = new ConcurrentHashMap<>();
 
     /**
@@ -37,7 +38,17 @@ public final class RowRules {
             LayoutOptions options,
             boolean readIds,
             Supplier<List<String>> needed,
-            IntFunction<List<String>> fieldsOfDay) {
+            IntFunction<Optional<List<String>>> fieldsOfDay) {
+        this(options, readIds, needed, fieldsOfDay, true);
+    }
+
+    private RowRules(
+            LayoutOptions options,
+            boolean readIds,
+            Supplier<List<String>> needed,
+            IntFunction<Optional<List<String>>> fieldsOfDay,
+            boolean followsCluster) {
+        this.followsCluster = followsCluster;
         this.options = options;
         this.readIds = readIds;
         this.needed = needed;
@@ -50,7 +61,12 @@ public final class RowRules {
         options.describeUnneeded(fields).ifPresent(mistake -> {
             throw Failure.misuse(mistake);
         });
-        return new RowRules(options, readIds, () -> fields, _ -> fields);
+        return new RowRules(options, readIds, () -> fields, _ -> Optional.of(fields), false);
+    }
+
+    /** Whether the {@link #fields} can change, and so be out of date. */
+    boolean followsCluster() {
+        return followsCluster;
     }
 
     /** The fields to read the next record by. */
@@ -73,10 +89,10 @@ public final class RowRules {
         if (row.problem() != null) {
             return;
         }
-        byte[] id = readIds && options.idsFromContent
-                ? ContentIds.of(row, fieldsOfDay, field -> valueOf(field, origin, raw.get()))
-                : origin.id == null ? null : origin.id.getBytes(UTF_8);
-        if (id != null) {
+        if (readIds && options.idsFromContent) {
+            ContentIds.give(row, fieldsOfDay, field -> valueOf(field, origin, raw.get()));
+        } else if (origin.id != null) {
+            byte[] id = origin.id.getBytes(UTF_8);
             row.set(Row.EVENT_ID, id, 0, id.length);
         } else if (readIds) {
             row.set(Row.EVENT_ID, event.eventId());

@@ -76,7 +76,7 @@ public record ClusterDirectory(Path root) {
                     root + " holds a cluster already, and its keys are never overwritten. Give another --dir.");
         }
         if (testClock != null && EventRules.checkTime(testClock.toEpochMilli()) != null) {
-            throw new Failure("--test-clock must be in the years 1971 to 2999, as the times of events are");
+            throw Failure.misuse("--test-clock must be in the years 1971 to 2999, as the times of events are");
         }
         Access.Tokens secrets = new Access.Tokens(Token.newSecret(), Token.newSecret(), Token.newSecret());
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)

@@ -12,6 +12,7 @@ import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
+import java.io.Writer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -218,6 +219,57 @@ class ConnectorIT {
                         .isTrue();
                 assertThat(run.finish().json().get("skipped").asInt()).isEqualTo(PLAYS / 2);
             }
+        }
+    }
+
+    @Test
+    void connectorsWithOtherConditionsEachReadTheWholeTopic() {
+        create("mixed", 2);
+        produce("mixed", n -> play("a" + n, EVE, ", \"kind\": \"" + (n < 50 ? "song" : "pod") + "\""));
+
+        assertThat(inDefaultGroup("mixed", "--where kind=song").get("counted").asInt())
+                .isEqualTo(50);
+        assertThat(inDefaultGroup("mixed", "").get("counted").asInt()).isEqualTo(PLAYS - 50);
+        assertThat(inDefaultGroup("mixed", "--where kind=pod").get("duplicate").asInt())
+                .isEqualTo(PLAYS - 50);
+        assertThat(inDefaultGroup("mixed", "--where kind=song").get("read").asInt())
+                .isZero();
+    }
+
+    @Test
+    void aConnectorWithConditionsGoesOnWhereRelease2Stopped() {
+        create("upgraded", 1);
+        produce("upgraded", n -> play("a" + n, EVE, ""));
+        join(admin.alterConsumerGroupOffsets(
+                        "hushcount-" + cluster.api(Role.OPERATOR).status().cluster(),
+                        Map.of(new TopicPartition("upgraded", 0), new OffsetAndMetadata(150)))
+                .all());
+
+        assertThat(inDefaultGroup("upgraded", "--where track=t").get("counted").asInt())
+                .isEqualTo(PLAYS - 150);
+    }
+
+    private JsonNode inDefaultGroup(String topic, String options) {
+        return start("send --kafka %s --kafka-config login --topic %s --until-end --json %s"
+                        .formatted(broker.address, topic, options)
+                        .strip())
+                .finish()
+                .json();
+    }
+
+    @Test
+    void aCsvPipeGoesOnWhenItsNextHeaderLacksADroppedField() throws IOException {
+        addArtist();
+        cluster.setClock(ADDED);
+        try (Cli.Run run = start("send - --json")) {
+            try (Writer pipe = run.process().outputWriter()) {
+                pipe.write("event_id,user,time,track,region,artist\no,o,%s,t,NO,Ada\n".formatted(ADDED));
+                pipe.flush();
+                run.await(() -> counted(ADDED) == 1);
+                dropArtist();
+                pipe.write("event_id,user,time,track,region\n" + lines(n -> "e,u%d,%s,t,NO".formatted(n, DROPPED)));
+            }
+            assertThat(run.finish().json().get("counted").asInt()).isEqualTo(1 + PLAYS);
         }
     }
 

@@ -140,7 +140,7 @@ class UpIT {
         cli.run("up", "--dir", "c", "--port", port, "--config", "typo.toml")
                 .failsWith("typo.toml", "caps.pionts", "caps.points");
         cli.run("init", "--dir", "c", "--hosts", "127.0.0.1", "--test-clock", "1970-01-02T00:00:00Z")
-                .failsWith("1971");
+                .isMisuse("1971");
         try (ServerSocket taken = new ServerSocket(port + 11, 1, InetAddress.getLoopbackAddress())) {
             cli.run("up", "--dir", "c", "--port", port).failsWith("port " + taken.getLocalPort());
         }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hushcount.cli.api.Failure;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.input.RecordParser;
 import hushcount.server.ingest.PlannedFields;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,18 +19,17 @@ class RowRulesTest {
             {"user": "u", "time": "2026-03-07T00:01:00Z", "track": "t", "artist": "Ada"}""".getBytes(UTF_8);
 
     @Test
-    @KnownBug(ids = "A2", shownBy = "the id once its day is planned")
-    void anEventThatIsReadBeforeItsDayIsPlannedKeepsItsId() throws IOException {
+    void anEventThatIsReadBeforeItsDayIsPlannedCannotCountHoweverLongItWaits() throws IOException {
         PlannedFields.OfDay eve = new PlannedFields.OfDay(EVE, List.of("track"));
         PlannedFields.OfDay day = new PlannedFields.OfDay(EVE + 1, List.of("track", "artist"));
 
-        assertThat(idUnder(List.of(eve, day)))
-                .as("the id once its day is planned")
-                .isEqualTo(idUnder(List.of(eve)));
+        assertThat(Instant.ofEpochMilli(rowUnder(List.of(eve), PLAY).timeToSendMillis()))
+                .isAfter("2999-01-01T00:00:00Z");
+        assertThat(Instant.ofEpochMilli(rowUnder(List.of(eve, day), PLAY).timeToSendMillis()))
+                .isEqualTo("2026-03-07T00:01:00Z");
     }
 
     @Test
-    @KnownBug(ids = "R24", shownBy = "a wrong pattern is misuse")
     void aWrongTimeFormatIsAWrongCommandLine() {
         LayoutOptions options = new LayoutOptions();
         options.pattern = "{";
@@ -41,12 +40,11 @@ class RowRulesTest {
     }
 
     @Test
-    void playsThatLackTheirDaysFieldAreToldApartByItsReplacement() throws IOException {
+    void aPlayThatLacksItsDaysFieldIsRefusedAndGetsNoOtherId() throws IOException {
         List<PlannedFields.OfDay> days = List.of(
                 new PlannedFields.OfDay(EVE, List.of("track")), new PlannedFields.OfDay(EVE + 1, List.of("album")));
 
-        assertThat(idUnder(days, playOfTheEve("\"album\": \"A\"")))
-                .isNotEqualTo(idUnder(days, playOfTheEve("\"album\": \"B\"")));
+        assertThat(rowUnder(days, playOfTheEve("\"album\": \"A\"")).problem()).contains("needs \"track\"");
         byte[] whole = playOfTheEve("\"album\": \"A\", \"track\": \"t\"");
         assertThat(idUnder(days, whole)).isEqualTo(idUnder(days.subList(0, 1), whole));
     }
@@ -55,11 +53,11 @@ class RowRulesTest {
         return ("{\"user\": \"u\", \"time\": \"2026-03-06T23:58:00Z\", " + fields + "}").getBytes(UTF_8);
     }
 
-    private static String idUnder(List<PlannedFields.OfDay> days) throws IOException {
-        return idUnder(days, PLAY);
+    private static String idUnder(List<PlannedFields.OfDay> days, byte[] play) throws IOException {
+        return rowUnder(days, play).value(Row.EVENT_ID);
     }
 
-    private static String idUnder(List<PlannedFields.OfDay> days, byte[] play) throws IOException {
+    private static Row rowUnder(List<PlannedFields.OfDay> days, byte[] play) throws IOException {
         LayoutOptions options = new LayoutOptions();
         options.idsFromContent = true;
         List<String> fields = days.getLast().fields();
@@ -71,6 +69,6 @@ class RowRulesTest {
                 new RowRules.Origin("plays", 1, null, RecordParser.JSON),
                 RecordParser.JSON.parse(play, rules.layout(fields)),
                 () -> play);
-        return row.value(Row.EVENT_ID);
+        return row;
     }
 }

@@ -21,7 +21,7 @@ final class CsvHeader {
     private final List<String> names;
     private final int[] columnOfSource;
 
-    CsvHeader(List<String> names, EventLayout layout, long line) throws BadInputException {
+    CsvHeader(List<String> names, EventLayout layout, long line, boolean mayLackFields) throws BadInputException {
         this.names = names;
         columnOfSource = new int[layout.sources().size()];
         for (int source = 0; source < columnOfSource.length; source++) {
@@ -32,7 +32,8 @@ final class CsvHeader {
             int[] columns = IntStream.range(0, names.size())
                     .filter(i -> fits.test(names.get(i)))
                     .toArray();
-            if (columns.length == 0 && layout.isOptional(source)) {
+            if (columns.length == 0
+                    && (layout.isOptional(source) || (mayLackFields && layout.holdsOnlyFields(source)))) {
                 columns = new int[] {ABSENT};
             } else if (columns.length != 1) {
                 String fault = columns.length == 0 ? "no column" : "more than one column";

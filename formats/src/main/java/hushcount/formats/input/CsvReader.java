@@ -40,6 +40,7 @@ final class CsvReader implements EventReader {
 
     private long line = 1;
     private boolean rowInUse;
+    private boolean mayLackFields;
     /** Lines up to this one stand inside a quoted cell, and may as well be rows. */
     private long lastDoubtfulLine;
 
@@ -63,7 +64,7 @@ final class CsvReader implements EventReader {
         // Excel's own first line, "sep=;", has one name.
         if (!names.isEmpty() && !(names.size() == 1 && names.getFirst().startsWith("sep="))) {
             requireLineEnd();
-            header = new CsvHeader(names, layout, line);
+            header = new CsvHeader(names, layout, line, mayLackFields);
             keyRows = layout.listsKeys() ? new KeyFileRows(header, layout) : null;
             headerText = Arrays.copyOfRange(input.bytes(), input.start(), input.start() + row.length());
             headerCells = row.cells();
@@ -120,7 +121,12 @@ final class CsvReader implements EventReader {
     public void changeLayout(EventLayout other) throws BadInputException {
         layout = other;
         event = new ParsedEvent(other);
-        header = header == null ? null : new CsvHeader(header.names(), other, line);
+        header = header == null ? null : new CsvHeader(header.names(), other, line, false);
+    }
+
+    @Override
+    public void allowAbsentFields() {
+        mayLackFields = true;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Which fields to take from each record, and where the input keeps them. */
@@ -129,6 +130,12 @@ public final class EventLayout {
 
     boolean isOptional(int source) {
         return optional.get(source);
+    }
+
+    /** Whether it is read for key fields and nothing else. */
+    boolean holdsOnlyFields(int source) {
+        return IntStream.range(0, choices.length).noneMatch(part -> !isField(part) && mayHold(source, part))
+                && IntStream.of(conditionSources).noneMatch(selecting -> selecting == source);
     }
 
     boolean mayHold(int source, int part) {

@@ -31,6 +31,12 @@ public interface EventReader {
      */
     void changeLayout(EventLayout layout) throws BadInputException;
 
+    /**
+     * For a caller whose key fields may be out of date. From now on a CSV header may lack their columns, and its rows then
+     * {@link ParsedEvent#lacksField lack a field}.
+     */
+    default void allowAbsentFields() {}
+
     /** Can read the last record's {@link ParsedEvent#raw} again, if it was an event or {@link ParsedEvent#lacksField}. */
     default RecordParser recordParser() {
         return RecordParser.JSON;
