@@ -82,3 +82,12 @@ The model that made these changes lists them. They are not yet checked by anothe
 | `OfflineIT` | The plan's settings spend a fifth on estimates, or its first hour would have none. The margin stays. |
 | `StagedCounters`, two of the dashboard's files | Their audiences would get no estimates, so the first has tallies, and the others an epsilon of 500. The default budget's wording is checked in `names.test.js`. |
 | The fault checker, `estimate-changes.patch` | An estimate may be null if it is saturated. The simulation looks for the planted bug with `--exact`, and catches it on seed 0. |
+
+## Ids from content, and exit codes
+
+| Test | Change | Why |
+|---|---|---|
+| `RowRulesTest`, an event before its day's plan | Demanded the same id before and after the plan. Now demands that the earlier one cannot count. | An id cannot follow from fields that are not chosen yet (A2). |
+| `RowRulesTest`, a play that lacks its day's field | Demanded an id from the other fields. Now demands a refusal. | That id let the play count twice (A2). |
+| `UpIT`, a test clock before 1971 | Expects the exit code 2, not 1. | R24. |
+| `WideReadTest` | Its scripted shards cut an answer by its bytes, as real ones do. | For the new case of long keys. |
