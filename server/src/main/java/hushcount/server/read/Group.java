@@ -28,7 +28,7 @@ final class Group {
     }
 
     long heapBytes() {
-        return BYTES_WHEN_EMPTY + packedLabels.length;
+        return (long) BYTES_WHEN_EMPTY + packedLabels.length;
     }
 
     List<String> labels() {
