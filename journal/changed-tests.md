@@ -31,6 +31,8 @@ No time limit or margin was loosened, no seed was swapped for another, and no te
 | `StoredFormatsIT` | None. | Format 3 was not yet pinned. | |
 
 The rest follow renamed methods or the format's number, or only add checks.
+| `LargeCapsTest` | Ids no longer expire, so the test that expected a retimed resend to count now expects a duplicate. Level memory is asked only of cap rule 2; rule 3 is held to what `plan` allows. | **Weaker** on memory, which is the cost of the fix. Not yet checked by another. | A7 |
+| The fault checker, `Fate` | Allows `late` for an acknowledged event only once its whole day is past, under large caps too. | Stricter. | A7 |
 
 ## Scripts that showed bugs
 

@@ -1,4 +1,4 @@
-# Tops of very long keys took minutes
+# R28: tops of very long keys took minutes
 
 **Found by** a model that tested the clients and limits and had not written them.
 
