@@ -1,5 +1,7 @@
 package hushcount.server.catalogue;
 
+import java.nio.file.Files;
+import hushcount.server.store.FileIdentity;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.identity.Sha256;
@@ -36,9 +38,12 @@ public final class CheckedFile implements AutoCloseable {
     private final Runnable onDamage;
     private final int[] checksums;
     private final String id;
+    private final FileIdentity identity;
     private volatile boolean damaged;
+    private int nextToScrub;
 
-    private CheckedFile(Arena arena, MemorySegment content, Runnable onDamage) {
+    private CheckedFile(Arena arena, MemorySegment content, FileIdentity identity, Runnable onDamage) {
+        this.identity = identity;
         this.arena = arena;
         this.content = content;
         this.onDamage = onDamage;
@@ -58,7 +63,7 @@ public final class CheckedFile implements AutoCloseable {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(file)) {
             return new CheckedFile(
-                    arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), onDamage);
+                    arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), FileIdentity.of(file), onDamage);
         } catch (IOException | InternalError e) {
             arena.close();
             throw new IOException(file + " cannot be read", e);
@@ -76,6 +81,23 @@ public final class CheckedFile implements AutoCloseable {
 
     boolean isDamaged() {
         return damaged;
+    }
+
+    /** Whether the path still leads to what is mapped, which outlives its name. */
+    boolean isAt(Path file) {
+        try {
+            return FileIdentity.of(file).equals(identity) && Files.size(file) == size();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Checks the next stretch, round and round, for the blocks that nobody reads. Throws {@link UnreadableException}. */
+    synchronized void scrub(int bytes) {
+        for (int left = Math.min(checksums.length, bytes / BLOCK_BYTES); left > 0; left--) {
+            checked(nextToScrub);
+            nextToScrub = (nextToScrub + 1) % checksums.length;
+        }
     }
 
     Reader reader() {

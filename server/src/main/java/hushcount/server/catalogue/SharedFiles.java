@@ -43,8 +43,8 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private static final String KIND = "shared";
     private static final int VERSION = 1;
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(90);
-    private static final Duration REST = Duration.ofMinutes(1);
-    private static final Duration AFTER_MISS = Duration.ofSeconds(1);
+    private static final Duration REST = Duration.ofSeconds(1);
+    private static final int SCRUBBED_BYTES_PER_STEP = 1 << 20;
 
     /** A file outlives its naming by this long, for the readers of an older view and for a change that is under way. */
     private static final Duration GRACE = Duration.ofMinutes(10);
@@ -169,6 +169,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         noteOffer(id);
         return CompletableFuture.supplyAsync(
                 () -> {
+                    inspect(id, need);
                     if (content(id).isEmpty() && !fetch(id, holder, need)) {
                         throw new IllegalStateException(peers.self() + " could not copy the file");
                     }
@@ -180,29 +181,63 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private Duration followView() throws IOException {
         View view = views.current();
         if (view == null) {
-            return AFTER_MISS;
+            return REST;
         }
         List<String> named = view.sharedFiles();
         followed = named;
         misses.keySet().retainAll(named);
-        boolean whole = true;
         for (String id : named) {
             Need need = needOf(id, view);
-            if (content(id).isEmpty()
-                    && !load(id)
-                    && holders(view, id).stream().noneMatch(node -> fetch(id, node, need))) {
-                whole = false;
-                if (misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
-                    LOG.warn(
-                            "No node that answers has the shared file {}, or this disk has no room for it. Releases or reads may wait.",
-                            id);
-                }
+            inspect(id, need);
+            boolean here = content(id).isPresent()
+                    || load(id)
+                    || holders(view, id).stream().anyMatch(node -> fetch(id, node, need));
+            if (!here && misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
+                LOG.warn(
+                        "No node that answers has the shared file {}, or this disk has no room for it. Releases or reads may wait.",
+                        id);
             }
         }
         onceNamed.addAll(named);
         // A controller that was rolled back may have forgotten a file.
-        boolean tidy = view.progress().halted() || deleteAllBut(Set.copyOf(named));
-        return whole && tidy ? REST : AFTER_MISS;
+        if (!view.progress().halted()) {
+            deleteAllBut(Set.copyOf(named));
+        }
+        return REST;
+    }
+
+    /** Afterwards the file has content here only if it is on the disk. One that has lost its name is written anew. */
+    private void inspect(String id, Need need) {
+        content(id).ifPresent(file -> {
+            try {
+                if (file.isAt(pathOf(id))) {
+                    file.scrub(SCRUBBED_BYTES_PER_STEP);
+                } else {
+                    LOG.warn("{} was deleted or replaced, and will be written again", pathOf(id));
+                    writeAnew(file, need);
+                }
+            } catch (IOException | CheckedFile.UnreadableException e) {
+                LOG.debug("This copy of the shared file {} is given up", id, e);
+                if (held.remove(id, file)) {
+                    file.close();
+                }
+            }
+        });
+    }
+
+    /** The mapping may be the cluster's last copy. */
+    private void writeAnew(CheckedFile mapped, Need need) throws IOException {
+        if (!fits(mapped.size(), need)) {
+            throw new IOException("the disk has no room");
+        }
+        Directories.create(drafts);
+        Path draft = draft();
+        try {
+            Files.copy(mapped.stream(), draft);
+            add(draft);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
     }
 
     private static Need needOf(String id, View view) {
@@ -268,6 +303,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
 
     private synchronized void hold(Path synced, CheckedFile content) throws IOException {
         try {
+            Directories.create(root);
             Directories.move(synced, pathOf(content.id()));
         } catch (IOException e) {
             content.close();
@@ -290,8 +326,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         Optional.ofNullable(held.remove(id)).ifPresent(CheckedFile::close);
     }
 
-    /** Returns whether no other file is left. */
-    private synchronized boolean deleteAllBut(Set<String> named) throws IOException {
+    private synchronized void deleteAllBut(Set<String> named) throws IOException {
         long now = env.nanoTime();
         for (Path file : Directories.list(root)) {
             String id = String.valueOf(file.getFileName());
@@ -304,7 +339,6 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
                 Directories.deleteTree(file);
             }
         }
-        return named.containsAll(held.keySet());
     }
 
     private Path pathOf(String id) {

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 /**
  * Whether a rolling restart may go on to the next node. A restarted replica needs its peers to get past the gate, and an
  * emptied disk needs them for its data, so stopping one too soon would stall a shard or lose days. If what it lacks is not to be
- * had, the node must still serve reads, so it also counts as ready once it has fetched nothing for a while.
+ * had, the node must still serve reads, so it also counts as ready once it has fetched nothing for a while. One that has
+ * lost the controller for so long that it lets no token in is not ready.
  */
 public final class Readiness implements BooleanSupplier {
     private static final Duration LONGEST_IDLE_WAIT = Duration.ofSeconds(30);
@@ -48,7 +49,7 @@ public final class Readiness implements BooleanSupplier {
         if (!ready && view != null) {
             ready = hasWaitedIdly() || hasCaughtUp(view);
         }
-        return ready && view != null && view.topology().roster().node(self).isPresent();
+        return ready && views.knowsTokens() && view != null && view.topology().roster().node(self).isPresent();
     }
 
     private boolean hasWaitedIdly() {

@@ -1,7 +1,10 @@
 package hushcount.server.catalogue;
 
+import java.io.File;
+import hushcount.server.store.Directories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
@@ -87,6 +90,39 @@ class SharedFilesTest extends StagedViews {
 
         assertThatThrownBy(() -> copy.stream().readAllBytes()).isInstanceOf(CheckedFile.UnreadableException.class);
         assertHolds(files, id);
+    }
+
+    @Test
+    void theOnlyCopyOutlivesItsDeletionUnderARunningNode() throws IOException {
+        String id = add(start("n1"));
+        name(id);
+        Directories.deleteTree(root.resolve("n1"));
+
+        Eventually.await("it is back", () -> Files.exists(root.resolve("n1/files/" + id)));
+        stop("n1");
+        assertHolds(start("n1"), id);
+    }
+
+    @Test
+    void aNodeDoesNotAnswerAnOfferForACopyThatWasDeleted() throws IOException {
+        SharedFiles holder = start("n1");
+        String id = add(holder);
+        add(start("n2"));
+        Files.delete(root.resolve("n2/files/" + id));
+
+        holder.copyTo("n2", id, Need.READS).join();
+        assertThat(root.resolve("n2/files/" + id)).hasContent(TEXT);
+    }
+
+    @Test
+    void damageThatNobodyReadsIsMended() throws IOException {
+        String id = add(start("n1"));
+        name(id);
+        assertHolds(start("n2"), id);
+        damage("n2", id);
+
+        File copy = root.resolve("n2/files/" + id).toFile();
+        Eventually.await("it is replaced", () -> contentOf(copy).equals(TEXT));
     }
 
     @Test

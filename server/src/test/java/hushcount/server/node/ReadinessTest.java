@@ -53,6 +53,17 @@ class ReadinessTest extends StagedViews implements Clock {
         assertThat(isReadyAfter(Duration.ofSeconds(31))).isTrue();
     }
 
+    @Test
+    void itIsNotReadyWhileItsViewIsTooOldToLetAnybodyIn() {
+        lackedDays = 0;
+        setAge(Duration.ofSeconds(59));
+        assertThat(isReadyAfter(Duration.ZERO)).isTrue();
+        setAge(Duration.ofSeconds(61));
+        assertThat(isReadyAfter(Duration.ZERO)).isFalse();
+        setAge(Duration.ZERO);
+        assertThat(isReadyAfter(Duration.ZERO)).isTrue();
+    }
+
     private boolean isReadyAfter(Duration time) {
         nanos += time.toNanos();
         return readiness.getAsBoolean();
