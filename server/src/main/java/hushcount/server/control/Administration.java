@@ -207,21 +207,21 @@ record Administration(
             throw new Refusal(409, "The cluster is halted, and no ledger can mend that. Abandon the day.");
         }
         int nextMinute = state.progress().firstUnagreedMinute();
-        // The copies that an earlier order has stopped cannot be examined, but each checks itself once it leads.
-        // Only after a failed check is there something published that a node without a copy would fail on too.
-        LedgerShard.Rescue failed = shard.awaitsProof(nextMinute)
-                        && nodeReports.copiesOf(shard).stream()
-                                .anyMatch(copy -> LedgerShard.Rescue.FAILED.equals(copy.trouble()))
-                ? shard.rescue()
-                : null;
-        if (failed == null
-                ? !shard.placement().heldBy(survivor)
-                        || nodeReports.ledger(survivor, id).isEmpty()
-                : !nodeReports.up(survivor)) {
+        // The copies that an earlier order has stopped are in no report, so only the examiner finds them.
+        boolean unproven = shard.awaitsProof(nextMinute);
+        if (unproven
+                ? !nodeReports.up(survivor)
+                : !shard.placement().heldBy(survivor)
+                        || nodeReports.ledger(survivor, id).isEmpty()) {
             throw new Refusal(409, survivor + " is not up with a copy of ledger " + id + ".");
         }
         if (nodeReports.isLed(shard)) {
             throw new Refusal(409, "Ledger " + id + " has a leader, so it is not lost.");
+        }
+        String first = shard.placement().members().getFirst();
+        if (unproven && nodeReports.up(first) && !nodeReports.hasFailedAsSurvivor(first, shard)) {
+            throw new Refusal(
+                    409, first + " is still checking its copy of ledger " + id + ". Wait for it, or stop it first.");
         }
         requireLeasesOut(List.of(shard));
         LedgerShard rescued = new LedgerShard(
@@ -233,7 +233,7 @@ record Administration(
                 new LedgerShard.Rescue(
                         survivor,
                         state.version(),
-                        failed == null ? examiner.examine(shard, survivor).orElse(null) : failed.published(),
+                        examiner.examine(shard, survivor).orElse(null),
                         nextMinute));
         List<LedgerShard> ledgers = old.ledgers().stream()
                 .map(other -> other.id() == id ? rescued : other)

@@ -155,7 +155,19 @@ final class NodeReports {
         return 2 * silent.size()
                         > Math.min(
                                 placement.members().size(), placement.target().size())
-                && silent.stream().anyMatch(node -> silentMillis(node) <= LEASE_OUT_AFTER_MILLIS);
+                && silent.stream().anyMatch(this::mayOnlyPause);
+    }
+
+    /** Whether a node is not up, but has been silent for less than its lease lasts. */
+    boolean mayOnlyPause(String node) {
+        return !up(node) && silentMillis(node) <= LEASE_OUT_AFTER_MILLIS;
+    }
+
+    /** Whether a node's copy was named as the survivor, and lacks part of what was published. */
+    boolean hasFailedAsSurvivor(String node, LedgerShard shard) {
+        return ledger(node, shard.id())
+                .filter(copy -> LedgerShard.Rescue.FAILED.equals(copy.trouble()))
+                .isPresent();
     }
 
     Optional<LedgerCopy> ledger(String node, int shard) {

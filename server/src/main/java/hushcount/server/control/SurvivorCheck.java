@@ -1,5 +1,9 @@
 package hushcount.server.control;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.LogEnd;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
@@ -35,48 +39,73 @@ public final class SurvivorCheck {
     record Question(int shard, int nextMinute) {}
 
     /**
-     * Indexes are those of the node's copy of the ledger, or -1.
-     *
+     * @param end of the node's copy of the ledger, also if that is stopped
+     * @param whollyApplied whether that copy runs, and has applied its whole log
      * @param published the shard's cursor at the newest release, or no cursor if that has none of the shard; null if the
      *     node cannot say
      */
     record CopyReport(
             String node,
-            long lastIndex,
-            long appliedIndex,
+            LogEnd end,
+            boolean whollyApplied,
             @Nullable List<Cursor> published) {}
 
     private final Peers peers;
     private final ClusterView views;
+    private final RaftHost raft;
     private final LedgerService ledger;
     private final CounterService counter;
 
     public SurvivorCheck(
-            Environment env, Peers peers, ClusterView views, LedgerService ledger, CounterService counter) {
+            Environment env, Peers peers, ClusterView views, RaftHost raft, LedgerService ledger, CounterService counter) {
         this.peers = peers;
         this.views = views;
+        this.raft = raft;
         this.ledger = ledger;
         this.counter = counter;
-        peers.register(
-                PeerMethod.TESTIFY,
-                request -> CompletableFuture.supplyAsync(
-                        () -> Json.write(testify(Json.read(request, Question.class))), env::spawn));
+        peers.register(PeerMethod.TESTIFY, request -> CompletableFuture.supplyAsync(() -> answer(request), env::spawn));
     }
 
     /** The place that the survivor's history must pass. Blocks, and throws {@link Refusal}. */
     Optional<LedgerShard.Place> examine(
             ControllerState state, NodeReports nodeReports, LedgerShard shard, String survivor) {
-        List<CopyReport> heard = hear(state, nodeReports, shard);
+        LedgerShard.Rescue unproven =
+                shard.awaitsProof(state.progress().firstUnagreedMinute()) ? shard.rescue() : null;
+        // An earlier order has taken the other holders out of the placement.
+        List<String> rivals = unproven == null
+                ? shard.placement().holders()
+                : state.topology().roster().nodes().stream()
+                        .map(NodeAddress::id)
+                        .filter(node -> !nodeReports.hasFailedAsSurvivor(node, shard))
+                        .toList();
+        List<CopyReport> heard = hear(state, nodeReports, shard, rivals);
+        for (String rival : rivals) {
+            if ((nodeReports.up(rival) || nodeReports.mayOnlyPause(rival))
+                    && heard.stream().noneMatch(each -> each.node().equals(rival))) {
+                throw new Refusal(
+                        503, rival + " did not answer, and may hold more of ledger " + shard.id() + ". Ask again.");
+            }
+        }
         CopyReport own = heard.stream()
                 .filter(each -> each.node().equals(survivor))
                 .findFirst()
                 .orElseThrow(() -> new Refusal(503, survivor + " did not answer."));
-        CopyReport longest = Collections.max(heard, Comparator.comparingLong(CopyReport::lastIndex));
-        if (longest.lastIndex() > own.lastIndex()) {
+        CopyReport fullest = heard.stream()
+                .filter(each -> rivals.contains(each.node()))
+                .max(Comparator.comparing(CopyReport::end))
+                .orElse(own);
+        if (fullest.end().compareTo(own.end()) > 0) {
             throw new Refusal(
                     409,
-                    longest.node() + " holds more of ledger " + shard.id() + " than " + survivor
+                    fullest.node() + " holds more of ledger " + shard.id() + " than " + survivor
                             + " does. Name it as the survivor, or stop it first.");
+        }
+        if (own.end().index() < 0) {
+            throw lacksPublished(shard, survivor);
+        }
+        if (unproven != null) {
+            // No minute has been agreed since, and a stopped copy cannot be searched.
+            return Optional.ofNullable(unproven.published());
         }
         Optional<List<Cursor>> told = heard.stream()
                 .map(CopyReport::published)
@@ -88,20 +117,23 @@ public final class SurvivorCheck {
         }
         // Counters that stopped before they saved the newest release can reach it only through this very ledger.
         Optional<Cursor> published = told.orElse(List.of()).stream().findFirst();
-        boolean endsEarly = own.appliedIndex() == own.lastIndex()
+        boolean endsEarly = own.whollyApplied()
                 && nodeReports
                         .ledger(survivor, shard.id())
                         .filter(copy -> copy.sealedMinute() < state.progress().firstUnagreedMinute() - 1)
                         .isPresent();
-        if (own.lastIndex() < 0
-                || (told.isEmpty() && endsEarly)
+        if ((told.isEmpty() && endsEarly)
                 || published.filter(cursor -> misses(own, cursor)).isPresent()) {
-            throw new Refusal(
-                    409,
-                    "The copy of ledger " + shard.id() + " on " + survivor
-                            + " lacks part of what was published. Bring back another copy, or abandon the day.");
+            throw lacksPublished(shard, survivor);
         }
         return published.map(Cursor::place);
+    }
+
+    private static Refusal lacksPublished(LedgerShard shard, String survivor) {
+        return new Refusal(
+                409,
+                "The copy of ledger " + shard.id() + " on " + survivor
+                        + " lacks part of what was published. Bring back another copy, or abandon the day.");
     }
 
     private static boolean countersHaveLoaded(NodeReports nodeReports, String node) {
@@ -118,10 +150,10 @@ public final class SurvivorCheck {
             throw new Refusal(503, survivor.node() + " did not answer.");
         }
         return relation == Outbox.Relation.DIVERGED
-                || (relation == Outbox.Relation.AHEAD && survivor.appliedIndex() == survivor.lastIndex());
+                || (relation == Outbox.Relation.AHEAD && survivor.whollyApplied());
     }
 
-    private List<CopyReport> hear(ControllerState state, NodeReports nodeReports, LedgerShard shard) {
+    private List<CopyReport> hear(ControllerState state, NodeReports nodeReports, LedgerShard shard, List<String> rivals) {
         byte[] question = Json.write(new Question(shard.id(), state.progress().firstUnagreedMinute()));
         Stream<String> counting = state.topology().roster().nodes().stream()
                 .map(NodeAddress::id)
@@ -131,7 +163,7 @@ public final class SurvivorCheck {
                         .isPresent())
                 .limit(NODES_ASKED_FOR_RELEASE);
         List<CompletableFuture<Optional<CopyReport>>> calls = Stream.concat(
-                        shard.placement().holders().stream().filter(nodeReports::up), counting)
+                        rivals.stream().filter(nodeReports::up), counting)
                 .distinct()
                 .map(node -> peers.call(Peers.Lane.CONTROL, node, PeerMethod.TESTIFY, question, TIMEOUT)
                         .thenApply(answer -> Optional.of(Json.read(answer, CopyReport.class)))
@@ -140,12 +172,21 @@ public final class SurvivorCheck {
         return calls.stream().flatMap(call -> call.join().stream()).toList();
     }
 
-    private CopyReport testify(Question question) {
-        Optional<ReplicaStatus> copy = ledger.replicaStatus(question.shard());
+    private byte[] answer(byte[] request) {
+        try {
+            return Json.write(testify(Json.read(request, Question.class)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private CopyReport testify(Question question) throws IOException {
         return new CopyReport(
                 peers.self(),
-                copy.map(ReplicaStatus::lastIndex).orElse(-1L),
-                copy.map(ReplicaStatus::appliedIndex).orElse(-1L),
+                raft.logEnd(question.shard()),
+                ledger.replicaStatus(question.shard())
+                        .filter(copy -> copy.lastIndex() >= 0 && copy.appliedIndex() == copy.lastIndex())
+                        .isPresent(),
                 Optional.ofNullable(views.current())
                         .filter(view -> view.progress().firstUnagreedMinute() == question.nextMinute())
                         .flatMap(counter::publishedCursors)

@@ -126,7 +126,7 @@ public final class Services implements AutoCloseable {
                     new ControllerCopies(directory, link::current),
                     rosters,
                     wallClock,
-                    new SurvivorCheck(env, peers, link, ledger, counter),
+                    new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
                     files));
             ingest = running.keep(new IngestService(

@@ -39,6 +39,9 @@ public interface RaftHost extends AutoCloseable {
     /** The groups that have files here, open or not. */
     Set<Long> storedGroups() throws IOException;
 
+    /** How far a group's replica is, whether it runs or not. May read its files. */
+    LogEnd logEnd(long groupId) throws IOException;
+
     /**
      * Prepares a stop, in some seconds at most. A group with a silent member shrinks first, so that this node's replica can
      * pass the gate when it returns. Then each group that this node leads is offered to its other members.

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.Peers;
@@ -122,6 +123,17 @@ public final class RatisHost implements RaftHost {
     @Override
     public Set<Long> storedGroups() throws IOException {
         return ReplicaFiles.groupsIn(directory);
+    }
+
+    @Override
+    public LogEnd logEnd(long groupId) throws IOException {
+        Optional<ReplicaStanding> running = Optional.ofNullable(replicas.get(groupId))
+                .flatMap(replica -> replica.supervisor().run())
+                .flatMap(RatisRun::readableStanding);
+        return LogEnd.of(
+                running.isPresent()
+                        ? running.get().last()
+                        : StoredReplica.lastEntry(files(new GroupLink(peers, groupId, tuning))));
     }
 
     @Override

@@ -299,7 +299,7 @@ final class ReplicaFiles {
         }
     }
 
-    private List<Path> snapshots() throws IOException {
+    List<Path> snapshots() throws IOException {
         return Directories.list(directory).stream()
                 .filter(path -> path.getFileName().toString().startsWith(SNAPSHOT))
                 .toList();

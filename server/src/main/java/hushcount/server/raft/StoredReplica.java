@@ -1,5 +1,7 @@
 package hushcount.server.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
+import java.util.List;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
@@ -27,6 +29,26 @@ public final class StoredReplica {
             }
         }
         return false;
+    }
+
+    /** The last entry that follows the newest snapshot without a gap. It trusts labels and summaries, as a quick start does. */
+    static TermIndex lastEntry(ReplicaFiles files) throws IOException {
+        TermIndex last = ReplicaStanding.NOTHING;
+        for (Path snapshot : files.snapshots()) {
+            if (SnapshotLabel.checkedIndex(snapshot) > last.getIndex()) {
+                last = SnapshotLabel.readFrom(snapshot).position();
+            }
+        }
+        for (LogSegment segment : files.log().segments()) {
+            if (segment.first() > last.getIndex() + 1) {
+                break;
+            }
+            List<TermIndex> entries = segment.skim((_, _, _) -> {}).entries();
+            if (!entries.isEmpty() && entries.getLast().compareTo(last) > 0) {
+                last = entries.getLast();
+            }
+        }
+        return last;
     }
 
     private static boolean isSound(Path snapshot) throws IOException {

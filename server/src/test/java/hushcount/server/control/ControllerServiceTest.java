@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.raft.LogEnd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -100,6 +101,11 @@ class ControllerServiceTest {
         @Override
         public Set<Long> storedGroups() {
             return Set.of();
+        }
+
+        @Override
+        public LogEnd logEnd(long groupId) {
+            return LogEnd.EMPTY;
         }
 
         @Override

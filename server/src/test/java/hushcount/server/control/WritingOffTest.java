@@ -28,7 +28,7 @@ class WritingOffTest {
     }
 
     @Test
-    void anotherSurvivorCanBeNamedOnlyOnceTheFirstHasFailedItsCheck() {
+    void anotherSurvivorCanBeNamedOnceTheFirstHasFailedItsCheck() {
         cluster.down.addAll(members.subList(0, 2));
         cluster.waitUntilGone();
         give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
@@ -36,11 +36,7 @@ class WritingOffTest {
         cluster.down.clear();
         pass(1);
         assertThatThrownBy(() -> give(second)).isInstanceOf(Refusal.class);
-        cluster.down.add(members.get(2));
-        cluster.waitUntilGone();
-        assertThatThrownBy(() -> give(second)).hasMessageContaining("is not up with a copy");
 
-        cluster.down.clear();
         cluster.disproven.add(members.get(2));
         pass(1);
         give(second);
@@ -50,6 +46,23 @@ class WritingOffTest {
                         .orElseThrow()
                         .placement()
                         .members())
+                .containsExactly(members.getFirst());
+    }
+
+    @Test
+    void anotherSurvivorCanBeNamedOnceTheFirstHasDiedAndItsLeaseIsOut() {
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        AdminRequest second = new AdminRequest.DeclareLost(shard.id(), members.getFirst());
+        cluster.down.clear();
+        cluster.down.add(members.get(2));
+        pass(ClusterView.LEASE.toSeconds());
+        assertThatThrownBy(() -> give(second)).hasMessageContaining("may still be acknowledging");
+
+        pass(10);
+        give(second);
+        assertThat(cluster.state.topology().ledger(shard.id()).orElseThrow().placement().members())
                 .containsExactly(members.getFirst());
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.SimulatedProcess;
@@ -108,6 +109,13 @@ public final class ModelHost implements RaftHost {
     @Override
     public Set<Long> storedGroups() throws IOException {
         return ReplicaFiles.groupsIn(directory);
+    }
+
+    /** The model's log cannot be read without opening it, so a stopped replica is as far as its snapshot. */
+    @Override
+    public LogEnd logEnd(long groupId) throws IOException {
+        Optional<TermIndex> running = Optional.ofNullable(replicas.get(groupId)).flatMap(ModelReplica::lastEntry);
+        return LogEnd.of(running.isPresent() ? running.get() : StoredReplica.lastEntry(files(groupId)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -101,6 +102,10 @@ final class ModelReplica implements Replica {
         closing = true;
         wake();
         return closed;
+    }
+
+    Optional<TermIndex> lastEntry() {
+        return running().map(voter -> voter.log.last());
     }
 
     Voters voters() {
