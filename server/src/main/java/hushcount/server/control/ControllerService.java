@@ -118,7 +118,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
-        peers.register(PeerMethod.HALT_AS_COPIED, _ -> haltAsCopied());
+        peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));
         peers.register(PeerMethod.AUDIT, request -> audit(Json.read(request, ControllerState.AuditEntry.class)));
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
         peers.register(
@@ -226,8 +226,8 @@ public final class ControllerService implements AutoCloseable {
                         : CompletableFuture.completedFuture(answer));
     }
 
-    private CompletableFuture<byte[]> haltAsCopied() {
-        return ask(leader -> leader.carryOut("", admin -> copies.halt(admin.state())));
+    private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {
+        return ask(leader -> leader.carryOut("", admin -> CopiedFolders.halt(admin.state(), indexAtStart)));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
@@ -337,7 +337,6 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
-        copies.noteLed(term, Objects.requireNonNull(machine.state()).progress());
         Question question = questions.poll();
         if (question != null) {
             try {

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.formats.Json;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -20,8 +21,6 @@ final class CopiedFolders {
 
     private final Peers peers;
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
-    private long ledTerm;
-    private boolean haltedInTerm;
 
     CopiedFolders(Peers peers, RaftHost raft) {
         this.peers = peers;
@@ -37,34 +36,42 @@ final class CopiedFolders {
             controller
                     .leaderHint()
                     .ifPresent(leader ->
-                            asking = call(leader, PeerMethod.HALT_AS_COPIED).thenRun(controller::adoptCopy));
+                            asking = call(leader, PeerMethod.HALT_AS_COPIED, Json.write(controller.indexAtStart())).thenRun(controller::adoptCopy));
         }
     }
 
-    /** On the leader, before each order that it takes. */
-    void noteLed(long term, Progress progress) {
-        boolean halted = progress.rolledBack() || progress.holds().contains(Progress.Hold.COPIED);
-        haltedInTerm = halted || (haltedInTerm && term == ledTerm);
-        ledTerm = term;
+    /**
+     * An operator who has answered since the replica started has answered for its copy too, so a late request changes nothing. A
+     * later copy starts from a log that has the answer, and halts the cluster again.
+     */
+    static Administration.Decision halt(ControllerState state, long indexAtStart) {
+        long answered = state.policy().doubtAnsweredIndex();
+        boolean covered = state.progress().rolledBack()
+                || state.progress().holds(Progress.Hold.COPIED)
+                || (answered != Policy.NEVER && answered > indexAtStart);
+        return new Administration.Decision(
+                covered ? state : state.with(state.progress().with(Progress.Hold.COPIED)), null, "");
     }
 
-    /**
-     * One halt covers the whole term, since no entry is lost while a leader lasts. A replica that asks late would otherwise
-     * undo the operator's answer.
-     */
-    Administration.Decision halt(ControllerState state) {
-        return new Administration.Decision(
-                haltedInTerm ? state : state.with(state.progress().with(Progress.Hold.COPIED)), null, "");
+    /** What to log at that index for an order that leads from one state to the next. */
+    static ControllerState notingAnswer(ControllerState before, ControllerState next, long index) {
+        return isInDoubt(before.progress()) && !isInDoubt(next.progress())
+                ? next.with(next.policy().withDoubtAnsweredAt(index))
+                : next;
+    }
+
+    private static boolean isInDoubt(Progress progress) {
+        return progress.copied() || progress.rolledBack();
     }
 
     /** Passes on the operator's word that the folders were moved. A node that misses it is refilled by the others. */
     CompletableFuture<Void> adoptOn(List<NodeAddress> nodes) {
         return CompletableFuture.allOf(nodes.stream()
-                .map(node -> call(node.id(), PeerMethod.ADOPT_COPIES).exceptionally(_ -> Protocol.NOTHING))
+                .map(node -> call(node.id(), PeerMethod.ADOPT_COPIES, Protocol.NOTHING).exceptionally(_ -> Protocol.NOTHING))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<byte[]> call(String node, int method) {
-        return peers.call(Peers.Lane.CONTROL, node, method, Protocol.NOTHING, TIMEOUT);
+    private CompletableFuture<byte[]> call(String node, int method, byte[] request) {
+        return peers.call(Peers.Lane.CONTROL, node, method, request, TIMEOUT);
     }
 }

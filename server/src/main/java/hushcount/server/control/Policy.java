@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import java.time.Instant;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
  * @param draining nodes that are to be emptied and then forgotten
  * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
  * @param revokedTokens the latest, so that no backup brings them back
+ * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
  */
 record Policy(
         Settings settings,
@@ -23,7 +26,9 @@ record Policy(
         int nextLedgerId,
         List<String> draining,
         List<String> removed,
-        List<Token> revokedTokens) {
+        List<Token> revokedTokens,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex) {
+    static final long NEVER = 0;
     private static final int MOST_REVOKED_TOKENS = 5000;
 
     Policy {
@@ -32,23 +37,27 @@ record Policy(
     }
 
     static Policy first(Settings settings, int nextLedgerId) {
-        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of());
+        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), NEVER);
     }
 
     Policy with(Settings changed, Instant time) {
-        return new Policy(changed, time, nextLedgerId, draining, removed, revokedTokens);
+        return new Policy(changed, time, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex);
     }
 
     Policy withNextLedgerId(int id) {
-        return new Policy(settings, settingsChanged, id, draining, removed, revokedTokens);
+        return new Policy(settings, settingsChanged, id, draining, removed, revokedTokens, doubtAnsweredIndex);
     }
 
     Policy withDraining(List<String> nodes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, nodes, removed, revokedTokens);
+        return new Policy(settings, settingsChanged, nextLedgerId, nodes, removed, revokedTokens, doubtAnsweredIndex);
     }
 
     Policy withRemoved(List<String> nodes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, nodes, revokedTokens);
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, nodes, revokedTokens, doubtAnsweredIndex);
+    }
+
+    Policy withDoubtAnsweredAt(long index) {
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, index);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -71,6 +80,6 @@ record Policy(
     }
 
     private Policy withRevokedTokens(Stream<Token> tokens) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList());
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList(), doubtAnsweredIndex);
     }
 }

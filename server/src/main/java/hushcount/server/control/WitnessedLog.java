@@ -127,7 +127,7 @@ final class WitnessedLog {
             // So that each hears of the others' new generations.
             witness(0, Adopt.NONE);
         }
-        append(next, action);
+        append(CopiedFolders.notingAnswer(state, next, office.replica().status().lastIndex() + 1), action);
         reveal();
     }
 

@@ -68,6 +68,7 @@ final class Gate {
     private volatile Deaths declared = new Deaths(Set.of(), 0);
     private volatile boolean allowsCopies;
     private volatile boolean floorIsFromCopies;
+    private volatile long firstFloorIndex = Long.MAX_VALUE;
     private volatile boolean adopted;
     private final AtomicBoolean adoptionIsDue = new AtomicBoolean();
     private long heardOfSelf;
@@ -156,6 +157,11 @@ final class Gate {
 
     boolean restsOnCopies() {
         return floorIsFromCopies && !adopted;
+    }
+
+    /** See {@link Replica#indexAtStart}. */
+    long indexAtStart() {
+        return firstFloorIndex;
     }
 
     /** See {@link Replica#adoptCopy}. */
@@ -270,6 +276,9 @@ final class Gate {
     private void adopt(Floor found) {
         unfencedSinceNanos = null;
         Floor known = floor;
+        if (known == null) {
+            firstFloorIndex = found.last().getIndex();
+        }
         floor = known == null ? found : new Floor(known.term(), Collections.min(List.of(known.last(), found.last())));
         reason = "catching up to entry " + found.last().getIndex();
     }

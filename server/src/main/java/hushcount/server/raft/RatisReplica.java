@@ -133,6 +133,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public long indexAtStart() {
+        return parts.gate().indexAtStart();
+    }
+
+    @Override
     public void adoptCopy() {
         parts.gate().adoptCopy();
     }

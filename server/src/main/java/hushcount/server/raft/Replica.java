@@ -63,6 +63,9 @@ public interface Replica {
     /** Whether it has made use of {@link #allowCopies}, and so does not vouch for its files until {@link #adoptCopy}. */
     boolean restsOnCopies();
 
+    /** How far the group's log reached when this replica first heard enough of the others; the largest number until then. */
+    long indexAtStart();
+
     /** From now on its files count as the original, if they are a copy. */
     void adoptCopy();
 

@@ -2,29 +2,39 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.identity.Genesis;
-import hushcount.server.settings.Settings;
-import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Progress;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CopiedFoldersTest {
-    private final CopiedFolders copies = new CopiedFolders(new MemoryNetwork().join("n1"), null);
-    private final ControllerState running = Calendar.create(
-            Genesis.create(List.of(PaperCluster.node(0, 0)), Settings.DEFAULT, List.of(), null), 1_800_000_000_000L);
+    private static final long STARTED = 40;
+    private static final long ANSWERED = 44;
+
+    private final ControllerState running = new PaperCluster(3, 0).state;
+    private final ControllerState halted = CopiedFolders.halt(running, STARTED).next();
+    private final ControllerState moved =
+            CopiedFolders.notingAnswer(halted, halted.with(running.progress()), ANSWERED);
 
     @Test
-    void aReplicaThatAsksLateHaltsTheClusterAgainOnlyUnderAnotherLeader() {
-        copies.noteLed(2, running.progress());
-        Progress halted = copies.halt(running).next().progress();
-        assertThat(halted.holds()).containsExactly(Progress.Hold.COPIED);
+    void aCopyHaltsTheClusterOnce() {
+        assertThat(halted.progress().holds()).containsExactly(Progress.Hold.COPIED);
+        assertThat(CopiedFolders.halt(halted, STARTED).next()).isEqualTo(halted);
+        assertThat(CopiedFolders.halt(running, -1).next()).isEqualTo(halted);
+    }
 
-        copies.noteLed(2, halted);
-        copies.noteLed(2, running.progress());
-        assertThat(copies.halt(running).next()).isEqualTo(running);
+    @Test
+    void aReplicaThatAsksLateDoesNotUndoTheAnswerUnderAnyLeader() {
+        ControllerState fromLog = Change.between(halted, moved, null).applyTo(halted).orElseThrow();
+        assertThat(CopiedFolders.halt(fromLog, STARTED).next().progress().halted()).isFalse();
+    }
 
-        copies.noteLed(3, running.progress());
-        assertThat(copies.halt(running).next().progress().halted()).isTrue();
+    @Test
+    void aCopyThatWasMadeAfterTheAnswerHaltsItAgain() {
+        assertThat(CopiedFolders.halt(moved, ANSWERED).next().progress().halted()).isTrue();
+    }
+
+    @Test
+    void anotherOrderAnswersNothing() {
+        ControllerState next = running.with(running.policy().withNextLedgerId(99));
+        assertThat(CopiedFolders.notingAnswer(running, next, ANSWERED)).isEqualTo(next);
     }
 }

@@ -72,6 +72,11 @@ final class StagedReplica implements Replica {
     }
 
     @Override
+    public long indexAtStart() {
+        return -1;
+    }
+
+    @Override
     public void adoptCopy() {}
 
     @Override

@@ -124,6 +124,25 @@ class CopiedFolderTest extends RaftContract {
         }
     }
 
+    @Test
+    void aCopyTellsWhatWasLoggedSinceItsStartFromWhatItStartedWith() throws IOException {
+        try (var group = withAllMoved()) {
+            long before = -1;
+            for (int start = 0; start < 2; start++) {
+                group.members().forEach(node -> group.node(node).replica().allowCopies());
+                group.members().forEach(group::awaitOpen);
+                group.write(1, SMALL);
+                long logged = group.status(group.leader()).appliedIndex();
+                for (String node : group.members()) {
+                    assertThat(group.node(node).replica().indexAtStart()).isBetween(before, logged - 1);
+                }
+                before = logged;
+                group.stopAll();
+                group.startAll();
+            }
+        }
+    }
+
     private TestGroup withAllMoved() throws IOException {
         var group = new TestGroup(rig, "a", "b", "c").startAll();
         group.assertNothingLost();

@@ -219,6 +219,11 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public long indexAtStart() {
+        return gate.indexAtStart();
+    }
+
+    @Override
     public void adoptCopy() {
         gate.adoptCopy();
         wake();
