@@ -93,3 +93,10 @@ The model that made these changes lists them. They are not yet checked by anothe
 | `RowRulesTest`, a play that lacks its day's field | Demanded an id from the other fields. Now demands a refusal. | That id let the play count twice (A2). |
 | `UpIT`, a test clock before 1971 | Expects the exit code 2, not 1. | R24. |
 | `WideReadTest` | Its scripted shards cut an answer by its bytes, as real ones do. | For the new case of long keys. |
+
+## Survivors and late halts
+
+| Test | Change | Why |
+|---|---|---|
+| `WritingOffTest`, another survivor | No longer demands a refusal once the first survivor is dead. A new case demands it until that one's lease is out. | That refusal was H35. `SurvivorCheckTest` now refuses a node without a copy. |
+| `CopiedFoldersTest` | Demanded that a late request halts again under another leader. Now demands that it does not, and that a later copy does. | That halt was H36. |

@@ -4,12 +4,10 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 
 ## Core
 - After the controller is rolled back, nodes may delete copies of shards that had moved, once the day is abandoned. A dropped counter copy is deleted, not set aside.
-- If the first survivor of `declare-lost` dies before its check, no other can be named. The order also ignores a holder that is briefly silent.
 - A storing copy now loads whenever a member is left out, and a silent newcomer is given up after 1.9 s. Neither was seen to worsen overload ([H18](bugs/H18.md)).
-- A change of the controller's leader between `abandon-day` and a late request to halt; witnesses' adoption while the controller grows; leases through cells' heads.
+- Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
-- A node that was cut off for over a minute answered `/readyz` with 200 while its reads gave 503. Seen once.
-- A shared file that is deleted under a running node may be reported as sound.
+- By reading, a running Raft replica does not notice that one segment or snapshot file is deleted or rots, until it needs the file or restarts.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 - The simulation's `TWO_COPIES_LOST` once named a survivor that `declare-lost` refused. The scenario is unchanged.
 

@@ -1,10 +1,9 @@
 package hushcount.server.catalogue;
 
-import java.nio.file.Files;
-import hushcount.server.store.FileIdentity;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.identity.Sha256;
+import hushcount.server.store.FileIdentity;
 import hushcount.wire.Crc;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Objects;
@@ -63,7 +63,10 @@ public final class CheckedFile implements AutoCloseable {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(file)) {
             return new CheckedFile(
-                    arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), FileIdentity.of(file), onDamage);
+                    arena,
+                    channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
+                    FileIdentity.of(file),
+                    onDamage);
         } catch (IOException | InternalError e) {
             arena.close();
             throw new IOException(file + " cannot be read", e);

@@ -36,7 +36,8 @@ final class CopiedFolders {
             controller
                     .leaderHint()
                     .ifPresent(leader ->
-                            asking = call(leader, PeerMethod.HALT_AS_COPIED, Json.write(controller.indexAtStart())).thenRun(controller::adoptCopy));
+                            asking = call(leader, PeerMethod.HALT_AS_COPIED, Json.write(controller.indexAtStart()))
+                                    .thenRun(controller::adoptCopy));
         }
     }
 
@@ -67,7 +68,8 @@ final class CopiedFolders {
     /** Passes on the operator's word that the folders were moved. A node that misses it is refilled by the others. */
     CompletableFuture<Void> adoptOn(List<NodeAddress> nodes) {
         return CompletableFuture.allOf(nodes.stream()
-                .map(node -> call(node.id(), PeerMethod.ADOPT_COPIES, Protocol.NOTHING).exceptionally(_ -> Protocol.NOTHING))
+                .map(node -> call(node.id(), PeerMethod.ADOPT_COPIES, Protocol.NOTHING)
+                        .exceptionally(_ -> Protocol.NOTHING))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

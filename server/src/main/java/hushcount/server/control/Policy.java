@@ -1,7 +1,7 @@
 package hushcount.server.control;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import java.time.Instant;
@@ -80,6 +80,7 @@ record Policy(
     }
 
     private Policy withRevokedTokens(Stream<Token> tokens) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList(), doubtAnsweredIndex);
+        return new Policy(
+                settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList(), doubtAnsweredIndex);
     }
 }

@@ -1,9 +1,5 @@
 package hushcount.server.control;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import hushcount.server.raft.RaftHost;
-import hushcount.server.raft.LogEnd;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
@@ -12,13 +8,15 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.ledger.LedgerService;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.raft.LogEnd;
+import hushcount.server.raft.RaftHost;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +55,12 @@ public final class SurvivorCheck {
     private final CounterService counter;
 
     public SurvivorCheck(
-            Environment env, Peers peers, ClusterView views, RaftHost raft, LedgerService ledger, CounterService counter) {
+            Environment env,
+            Peers peers,
+            ClusterView views,
+            RaftHost raft,
+            LedgerService ledger,
+            CounterService counter) {
         this.peers = peers;
         this.views = views;
         this.raft = raft;
@@ -69,8 +72,7 @@ public final class SurvivorCheck {
     /** The place that the survivor's history must pass. Blocks, and throws {@link Refusal}. */
     Optional<LedgerShard.Place> examine(
             ControllerState state, NodeReports nodeReports, LedgerShard shard, String survivor) {
-        LedgerShard.Rescue unproven =
-                shard.awaitsProof(state.progress().firstUnagreedMinute()) ? shard.rescue() : null;
+        LedgerShard.Rescue unproven = shard.awaitsProof(state.progress().firstUnagreedMinute()) ? shard.rescue() : null;
         // An earlier order has taken the other holders out of the placement.
         List<String> rivals = unproven == null
                 ? shard.placement().holders()
@@ -149,11 +151,11 @@ public final class SurvivorCheck {
         if (relation == null) {
             throw new Refusal(503, survivor.node() + " did not answer.");
         }
-        return relation == Outbox.Relation.DIVERGED
-                || (relation == Outbox.Relation.AHEAD && survivor.whollyApplied());
+        return relation == Outbox.Relation.DIVERGED || (relation == Outbox.Relation.AHEAD && survivor.whollyApplied());
     }
 
-    private List<CopyReport> hear(ControllerState state, NodeReports nodeReports, LedgerShard shard, List<String> rivals) {
+    private List<CopyReport> hear(
+            ControllerState state, NodeReports nodeReports, LedgerShard shard, List<String> rivals) {
         byte[] question = Json.write(new Question(shard.id(), state.progress().firstUnagreedMinute()));
         Stream<String> counting = state.topology().roster().nodes().stream()
                 .map(NodeAddress::id)

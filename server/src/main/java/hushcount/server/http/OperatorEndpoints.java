@@ -104,7 +104,9 @@ final class OperatorEndpoints {
     private void ready(Exchange exchange) {
         releases.view();
         if (!health.isReady()) {
-            throw new Refusal(503, "This node is still catching up after its start, or has not reached the controller for a minute.");
+            throw new Refusal(
+                    503,
+                    "This node is still catching up after its start, or has not reached the controller for a minute.");
         }
         exchange.reply().json(new Ready("ready", health.warnings()));
     }

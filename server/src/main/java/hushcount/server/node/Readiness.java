@@ -49,7 +49,10 @@ public final class Readiness implements BooleanSupplier {
         if (!ready && view != null) {
             ready = hasWaitedIdly() || hasCaughtUp(view);
         }
-        return ready && views.knowsTokens() && view != null && view.topology().roster().node(self).isPresent();
+        return ready
+                && views.knowsTokens()
+                && view != null
+                && view.topology().roster().node(self).isPresent();
     }
 
     private boolean hasWaitedIdly() {

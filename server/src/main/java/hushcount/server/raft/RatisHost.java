@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.Peers;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

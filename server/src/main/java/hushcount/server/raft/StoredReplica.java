@@ -1,14 +1,14 @@
 package hushcount.server.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
-import java.util.List;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Looks into the directory of a replica that does not run, and changes nothing. */
 public final class StoredReplica {

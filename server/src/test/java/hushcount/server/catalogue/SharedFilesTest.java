@@ -1,7 +1,5 @@
 package hushcount.server.catalogue;
 
-import java.io.File;
-import hushcount.server.store.Directories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -11,6 +9,7 @@ import hushcount.fixtures.Eventually;
 import hushcount.server.catalogue.SharedFiles.Need;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
@@ -23,6 +22,7 @@ import hushcount.server.view.StagedViews;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.raft.LogEnd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -10,6 +9,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.LogEnd;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicatedMachine;

@@ -11,8 +11,7 @@ class CopiedFoldersTest {
 
     private final ControllerState running = new PaperCluster(3, 0).state;
     private final ControllerState halted = CopiedFolders.halt(running, STARTED).next();
-    private final ControllerState moved =
-            CopiedFolders.notingAnswer(halted, halted.with(running.progress()), ANSWERED);
+    private final ControllerState moved = CopiedFolders.notingAnswer(halted, halted.with(running.progress()), ANSWERED);
 
     @Test
     void aCopyHaltsTheClusterOnce() {
@@ -23,13 +22,16 @@ class CopiedFoldersTest {
 
     @Test
     void aReplicaThatAsksLateDoesNotUndoTheAnswerUnderAnyLeader() {
-        ControllerState fromLog = Change.between(halted, moved, null).applyTo(halted).orElseThrow();
-        assertThat(CopiedFolders.halt(fromLog, STARTED).next().progress().halted()).isFalse();
+        ControllerState fromLog =
+                Change.between(halted, moved, null).applyTo(halted).orElseThrow();
+        assertThat(CopiedFolders.halt(fromLog, STARTED).next().progress().halted())
+                .isFalse();
     }
 
     @Test
     void aCopyThatWasMadeAfterTheAnswerHaltsItAgain() {
-        assertThat(CopiedFolders.halt(moved, ANSWERED).next().progress().halted()).isTrue();
+        assertThat(CopiedFolders.halt(moved, ANSWERED).next().progress().halted())
+                .isTrue();
     }
 
     @Test

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.raft.LogEnd;
-import hushcount.formats.Json;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.LedgerShard;
 import java.io.IOException;
@@ -35,8 +35,11 @@ class SurvivorCheckTest {
             new SurvivorCheck(Environment.SYSTEM, network.join("leader"), null, null, null, null);
 
     SurvivorCheckTest() {
-        cluster.state.topology().roster().nodes().forEach(node -> network.join(node.id())
-                .register(PeerMethod.TESTIFY, _ -> testify(node.id())));
+        cluster.state
+                .topology()
+                .roster()
+                .nodes()
+                .forEach(node -> network.join(node.id()).register(PeerMethod.TESTIFY, _ -> testify(node.id())));
         cluster.down.add(dead);
         cluster.waitUntilGone();
     }

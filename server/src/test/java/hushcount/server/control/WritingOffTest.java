@@ -62,7 +62,12 @@ class WritingOffTest {
 
         pass(10);
         give(second);
-        assertThat(cluster.state.topology().ledger(shard.id()).orElseThrow().placement().members())
+        assertThat(cluster.state
+                        .topology()
+                        .ledger(shard.id())
+                        .orElseThrow()
+                        .placement()
+                        .members())
                 .containsExactly(members.getFirst());
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.SimulatedProcess;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** A simulated node's replicas. {@code RaftContract} holds it and {@link RatisHost} to the same behaviour. */
 public final class ModelHost implements RaftHost {

@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
