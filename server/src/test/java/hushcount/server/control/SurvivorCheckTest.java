@@ -46,14 +46,13 @@ class SurvivorCheckTest {
 
     @Test
     void onlyTheFullestCopyPasses() {
-        assertThatThrownBy(() -> examine(shorter)).hasMessageContaining(fuller + " holds more");
-        assertThat(examine(fuller)).isEmpty();
+        assertOnlyTheFullerPasses();
     }
 
     @Test
     void aDeposedLeadersLongerLogIsNotTheFullest() {
         ends.put(shorter, new LogEnd(2, 120));
-        onlyTheFullestCopyPasses();
+        assertOnlyTheFullerPasses();
     }
 
     @Test
@@ -82,10 +81,15 @@ class SurvivorCheckTest {
         cluster.disproven.add(dead);
         cluster.down.clear();
         cluster.report((_, _) -> List.of());
-        onlyTheFullestCopyPasses();
+        assertOnlyTheFullerPasses();
 
         ends.keySet().retainAll(Set.of(dead));
         assertThatThrownBy(() -> examine(shorter)).hasMessageContaining("lacks part");
+    }
+
+    private void assertOnlyTheFullerPasses() {
+        assertThatThrownBy(() -> examine(shorter)).hasMessageContaining(fuller + " holds more");
+        assertThat(examine(fuller)).isEmpty();
     }
 
     private Optional<LedgerShard.Place> examine(String survivor) {
