@@ -142,6 +142,7 @@ final class StandInNode implements AutoCloseable {
                 true,
                 0,
                 false,
+                false,
                 null);
     }
 

@@ -7,6 +7,7 @@ import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
+import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,8 @@ import tools.jackson.databind.JsonNode;
 /** What programs that drive {@code up} rely on. */
 @Lengthy
 class UpIT {
+    private static final Pattern LOCAL_LINK = Pattern.compile("]\\(([^):#]+)[#)]");
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
 
@@ -35,6 +39,16 @@ class UpIT {
         new Cli(Cli.ROOT.resolve("bin/release"), work, Map.of()).run(archive).ok();
         new Cli(Path.of("tar"), work, Map.of()).run("-xzf", archive).ok();
         assertThat(work.resolve("hushcount/journal")).doesNotExist();
+        for (Path page : Directories.filesUnder(work.resolve("hushcount"))) {
+            if (page.toString().endsWith(".md") && !page.startsWith(work.resolve("hushcount/notices"))) {
+                LOCAL_LINK
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> assertThat(page.resolveSibling(link.group(1)))
+                                .as("a link in %s", page)
+                                .exists());
+            }
+        }
         assertThat(work.resolve("hushcount/notices/THIRD-PARTY.txt")).content().contains("picocli", "Ratis");
         assertThat(work.resolve("hushcount/notices/ratis-server/META-INF/NOTICE"))
                 .isNotEmptyFile();

@@ -80,6 +80,7 @@ public record NodeReport(
      * @param current it matches the view's publication
      * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
      * @param holdsRemnants it has a damaged file of such a day, whose sound parts are still read
+     * @param holdsUnknownDay it has a closed day of which the view has no release, as after a lost controller
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record CounterCopy(
@@ -93,6 +94,7 @@ public record NodeReport(
             boolean current,
             long lackedDays,
             boolean holdsRemnants,
+            boolean holdsUnknownDay,
             @Nullable String trouble) {
         public static final int MOST_DIGESTS = 120;
 

@@ -59,7 +59,7 @@ public final class ControllerCopies {
                 || view.topology().roster().version() < rosterVersion) {
             return;
         }
-        if (lacksNoDay(view)) {
+        if (!mayLackDays(view)) {
             Directories.deleteTree(former);
         } else if (!warned && Files.exists(former)) {
             warned = true;
@@ -68,11 +68,11 @@ public final class ControllerCopies {
         reviewedVersion = view.version();
     }
 
-    /** After a halt, the days that a lost history may have run stay unrecorded until they are restored. */
-    private static boolean lacksNoDay(View view) {
-        return !view.progress().halted()
-                && view.schedule().unrecordedDays().stream()
-                        .allMatch(day -> day < view.schedule().firstRetainedDay());
+    /** After a halt, the days that a lost history may have run stay unrecorded until they are restored or expire. */
+    static boolean mayLackDays(View view) {
+        return view.progress().halted()
+                || view.schedule().unrecordedDays().stream()
+                        .anyMatch(day -> day >= view.schedule().firstRetainedDay());
     }
 
     private static Path presentIn(NodeDirectory directory) {

@@ -80,7 +80,9 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
     private Placement settle(int counterShard, Placement placement, Mover mover) {
         List<String> successors = placement.arriving().isEmpty() ? placement.target() : placement.arriving();
         boolean saved = successors.stream().allMatch(node -> hasSavedAllReleases(counterShard, node));
-        if (saved && complete(counterShard, successors)) {
+        if (saved
+                && complete(counterShard, successors)
+                && placement.leaving().stream().noneMatch(node -> drainsUnknownDay(counterShard, node))) {
             return Placement.on(placement.target());
         }
         if (saved && successors.stream().allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node))) {
@@ -102,7 +104,23 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
 
     /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */
     private boolean mayHoldMore(int counterShard, String node) {
-        return nodeReports.up(node) ? nodeReports.counter(node, counterShard).isEmpty() : !state.isGivenUp(node);
+        return nodeReports.up(node)
+                ? nodeReports.counter(node, counterShard).isEmpty() || drainsUnknownDay(counterShard, node)
+                : !state.isGivenUp(node);
+    }
+
+    /**
+     * No successor can take a day that the controller has no record of, and the operator deletes a drained node's folder. A
+     * node that returns may still go by the lost controller's view.
+     */
+    private boolean drainsUnknownDay(int counterShard, String node) {
+        return state.policy().draining().contains(node)
+                && ControllerCopies.mayLackDays(state.view())
+                && !state.isGivenUp(node)
+                && nodeReports
+                        .counter(node, counterShard)
+                        .filter(copy -> copy.firstMinute() == state.progress().nextMinute() && !copy.holdsUnknownDay())
+                        .isEmpty();
     }
 
     /** Releases count on arriving copies too, so one is dropped only beside a whole copy, and else leaves as a member does. */

@@ -184,6 +184,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return Stream.of(
                         incompatibleCallers(),
                         lostDays(),
+                        unknownDays(),
                         leaderless(),
                         homeless(),
                         splitsThatWaitForTheTestClock(),
@@ -218,6 +219,20 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .limit(1)
                 .map(first -> first + andMore(shards.size())
                         + ": no node that is up holds every closed day, so some cannot be read; " + remedy);
+    }
+
+    private Stream<String> unknownDays() {
+        return state.policy().draining().stream()
+                .filter(_ -> ControllerCopies.mayLackDays(state.view())
+                        && !state.progress().halted())
+                .filter(node -> nodeReports.up(node)
+                        ? nodeReports.report(node).stream()
+                                .flatMap(report -> report.counters().stream())
+                                .anyMatch(NodeReport.CounterCopy::holdsUnknownDay)
+                        : !state.isGivenUp(node))
+                .map(
+                        node -> node
+                                + " may hold closed days that the controller has no record of, so its drain waits; run `hushcount admin restore`, or go on from its copy of the controller; failing both, stop it and run `hushcount admin give-up`");
     }
 
     /** Names the survivors, which {@code declare-lost} asks for. */

@@ -8,7 +8,6 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
-import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -59,7 +58,7 @@ final class Planner {
             return Optional.empty();
         }
         List<LedgerShard> ledgers = old.ledgers().stream()
-                .flatMap(shard -> hasSplit(shard, nodeReports) ? halves(shard).stream() : Stream.of(shard))
+                .flatMap(shard -> hasSplit(shard, nodeReports) ? shard.halves().stream() : Stream.of(shard))
                 .toList();
         return Optional.of(state.with(old.withLedgers(ledgers)));
     }
@@ -196,7 +195,7 @@ final class Planner {
 
     private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
         if (hasSplit(shard, nodeReports)) {
-            return halves(shard);
+            return shard.halves();
         }
         List<String> committed = nodeReports.copiesOf(shard).stream()
                 .filter(LedgerCopy::leader)
@@ -205,29 +204,14 @@ final class Planner {
                 .orElse(List.of());
         Placement placement = settleGroup(shard.placement(), committed, mover, cargo(shard));
         boolean whole = !placement.moving() && placement.members().size() >= pool.copies();
-        return List.of(new LedgerShard(
-                shard.id(),
-                shard.range(),
-                placement,
-                shard.parent(),
-                shard.splitChild(),
-                whole ? null : shard.rescue(),
-                shard.with(placement).storing()));
+        LedgerShard settled = shard.with(placement);
+        return List.of(whole ? settled.withRescueEnded() : settled);
     }
 
     private static boolean hasSplit(LedgerShard shard, NodeReports nodeReports) {
         return shard.splitChild() != 0
                 && nodeReports.copiesOf(shard).stream()
                         .anyMatch(copy -> copy.children().contains(shard.splitChild()));
-    }
-
-    private static List<LedgerShard> halves(LedgerShard shard) {
-        List<HashRange> ranges = shard.range().split(2);
-        return List.of(
-                new LedgerShard(
-                        shard.id(), ranges.getFirst(), shard.placement(), shard.parent(), 0, null, shard.storing()),
-                new LedgerShard(
-                        shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null, shard.storing()));
     }
 
     /**
@@ -266,7 +250,7 @@ final class Planner {
         }
         splitting++;
         pool.forecast().promise(members, cargo.neededBytes() / 2);
-        return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
+        return shard.splittingOff(nextLedgerId++);
     }
 
     private double widestShare() {

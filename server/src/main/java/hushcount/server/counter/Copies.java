@@ -3,6 +3,7 @@ package hushcount.server.counter;
 import hushcount.env.Environment;
 import hushcount.server.counter.copy.OpenArchives;
 import hushcount.server.counter.copy.ShardCopy;
+import hushcount.server.counter.copy.ShardDirectory;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
@@ -88,7 +89,7 @@ final class Copies implements AutoCloseable {
         for (Path path : Directories.list(root)) {
             String name = path.getFileName().toString();
             if (name.matches("\\d{1,9}") && isElsewhere.test(Integer.parseInt(name))) {
-                Directories.deleteTree(path);
+                new ShardDirectory(path).deleteAfterMove(view.schedule());
             }
         }
     }

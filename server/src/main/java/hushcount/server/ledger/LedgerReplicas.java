@@ -128,12 +128,13 @@ final class LedgerReplicas {
 
     private void keep(View view, LedgerShard shard) throws IOException, InterruptedException {
         LedgerShard.Rescue order = shard.rescue();
-        if (order == null || Files.exists(receipt(shard, order))) {
+        if (shard.lastRescue() == 0 || Files.exists(receipt(shard))) {
             open(view, shard);
             return;
         }
-        if (!order.survivor().equals(self)) {
+        if (order == null || !order.survivor().equals(self)) {
             // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
+            LOG.info("Removing any copy of ledger {} that this node has from before its rescue", shard.id());
             leave(shard.id(), copies.remove(shard.id()), false);
         } else if (shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
@@ -144,7 +145,7 @@ final class LedgerReplicas {
             }
         }
         Directories.create(directory);
-        AtomicFile.write(receipt(shard, order), RESCUE_FORMAT, new byte[0]);
+        AtomicFile.write(receipt(shard), RESCUE_FORMAT, new byte[0]);
         open(view, shard);
     }
 
@@ -242,7 +243,7 @@ final class LedgerReplicas {
         return directory.resolve("scratch");
     }
 
-    private Path receipt(LedgerShard shard, LedgerShard.Rescue order) {
-        return directory.resolve("rescued-" + shard.id() + "-" + order.serial());
+    private Path receipt(LedgerShard shard) {
+        return directory.resolve("rescued-" + shard.id() + "-" + shard.lastRescue());
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rescue the operator's latest order to go on from one surviving copy; it stays listed until the shard has
  *     three copies again
  * @param storing the one member, if any, that does not decide. It stores the log and votes.
+ * @param lastRescue the serial of the latest such order, also once it has ended, for a node that missed it; 0 if there was none
  */
 public record LedgerShard(
         int id,
@@ -23,14 +24,19 @@ public record LedgerShard(
         int parent,
         int splitChild,
         @Nullable Rescue rescue,
-        @Nullable String storing) {
+        @Nullable String storing,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long lastRescue) {
     /** The copies that hold listeners in memory. A third only stores. */
     public static final int DECIDING_COPIES = 2;
+
+    public LedgerShard {
+        lastRescue = rescue == null ? lastRescue : rescue.serial();
+    }
 
     /** A shard whose copies all decide. */
     public LedgerShard(
             int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {
-        this(id, range, placement, parent, splitChild, rescue, null);
+        this(id, range, placement, parent, splitChild, rescue, null, 0);
     }
 
     /**
@@ -71,11 +77,29 @@ public record LedgerShard(
                 parent,
                 splitChild,
                 rescue,
-                moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null));
+                moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null),
+                lastRescue);
     }
 
     public LedgerShard withStoring(@Nullable String node) {
-        return new LedgerShard(id, range, placement, parent, splitChild, rescue, node);
+        return new LedgerShard(id, range, placement, parent, splitChild, rescue, node, lastRescue);
+    }
+
+    public LedgerShard withRescueEnded() {
+        return new LedgerShard(id, range, placement, parent, splitChild, null, storing, lastRescue);
+    }
+
+    /** All its copies decide until the split is done. */
+    public LedgerShard splittingOff(int child) {
+        return new LedgerShard(id, range, placement, parent, child, null, null, lastRescue);
+    }
+
+    /** This shard and its child, once it has split. */
+    public List<LedgerShard> halves() {
+        List<HashRange> ranges = range.split(2);
+        return List.of(
+                new LedgerShard(id, ranges.getFirst(), placement, parent, 0, null, storing, lastRescue),
+                new LedgerShard(splitChild, ranges.getLast(), placement, id, 0, null, storing, 0));
     }
 
     public boolean isOnlyStoredBy(String node) {

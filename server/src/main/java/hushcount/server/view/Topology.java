@@ -42,13 +42,11 @@ public record Topology(
         return Token.find(tokens, secret, nowMillis);
     }
 
-    /** The serial of the newest rescue that is listed; 0 if there is none. */
+    /** The serial of the newest rescue of any of these ledgers; 0 if there was none. */
     public long newestRescue() {
         long newest = 0;
         for (LedgerShard ledger : ledgers) {
-            newest = ledger.rescue() == null
-                    ? newest
-                    : Math.max(newest, ledger.rescue().serial());
+            newest = Math.max(newest, ledger.lastRescue());
         }
         return newest;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Schedule;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +77,41 @@ class CounterPlannerTest {
     @Test
     void butNotAtTheCostOfWhatIsLeftOfThatDay() {
         assertThat(holdersAfterGrowth(List.of("n2"))).doesNotContain("n4");
+    }
+
+    @Test
+    void aDrainWaitsForADayThatTheControllerLacks() {
+        PaperCluster four = lackingADay();
+        four.withUnknownDay.add("n2");
+        four.order(new AdminRequest.Drain("n2"));
+        four.settle();
+        assertThat(four.state.topology().roster().node("n2")).isPresent();
+
+        four.withUnknownDay.clear();
+        four.settle();
+        assertThat(four.state.topology().roster().node("n2")).isEmpty();
+    }
+
+    @Test
+    void soDoesThatOfASilentNodeUntilItIsGivenUp() {
+        PaperCluster four = lackingADay();
+        four.down.add("n2");
+        four.waitUntilGone();
+        four.order(new AdminRequest.Drain("n2"));
+        four.settle();
+        assertThat(four.state.topology().roster().node("n2")).isPresent();
+
+        four.order(new AdminRequest.GiveUp("n2"));
+        four.settle();
+        assertThat(four.state.topology().roster().node("n2")).isEmpty();
+    }
+
+    private static PaperCluster lackingADay() {
+        PaperCluster four = new PaperCluster(4, 0);
+        four.settle();
+        Schedule days = four.state.schedule();
+        four.state = four.state.with(days.withPast(List.of(), IntStream.of(days.firstRetainedDay())));
+        return four;
     }
 
     private static List<String> holdersAfterGrowth(List<String> withRemnants) {

@@ -78,6 +78,8 @@ final class PaperCluster {
     /** The nodes whose such copies have a damaged file of it. */
     final Set<String> withRemnants = new HashSet<>();
 
+    final Set<String> withUnknownDay = new HashSet<>();
+
     /** What each copy of a ledger reports, from the next minute on. */
     Function<LedgerShard, List<Seal>> seals =
             _ -> Collections.nCopies(CounterCopy.MOST_DIGESTS, new Seal(0, List.of()));
@@ -266,6 +268,7 @@ final class PaperCluster {
                 (!restarted || unsavedMinutes == 0) && !neverArriving.contains(node),
                 lacking.contains(shard) ? 1 : 0,
                 lacking.contains(shard) && withRemnants.contains(node),
+                withUnknownDay.contains(node),
                 null);
     }
 

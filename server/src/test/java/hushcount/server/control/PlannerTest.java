@@ -298,6 +298,7 @@ class PlannerTest {
         cluster.settle();
         LedgerShard rescued = cluster.state.topology().ledger(shard.id()).orElseThrow();
         assertThat(rescued.rescue()).isNull();
+        assertThat(rescued.lastRescue()).isPositive();
         assertThat(rescued.placement().holders()).hasSize(3).doesNotContainAnyElementsOf(cluster.down);
     }
 

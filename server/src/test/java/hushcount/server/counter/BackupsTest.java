@@ -8,10 +8,13 @@ import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Placement;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,34 @@ class BackupsTest {
                 backups.restore(cluster.current(), DAY, SHARD, archive::transferTo);
             }
             assertThat(offers).hasValue(0);
+        }
+    }
+
+    @Test
+    void aRestoreDoesNotEndWithACopyThatIsLeaving(@TempDir Path root) throws IOException {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1")) {
+            cluster.playThrough(MIDNIGHT + 1445);
+            Eventually.await(
+                    "the archive",
+                    () -> Files.exists(cluster.file("n1", SHARD, DAY, "archive"))
+                            && !Files.exists(cluster.file("n1", SHARD, DAY, "log")));
+            View before = cluster.current();
+            AtomicInteger offers = new AtomicInteger();
+            Peers successor = cluster.network.join("n2");
+            successor.register(PeerMethod.COUNTER_FILES, _ -> CompletableFuture.completedFuture(new byte[0]));
+            successor.register(PeerMethod.RESTORE_COUNTS, _ -> {
+                offers.incrementAndGet();
+                return CompletableFuture.completedFuture(new byte[0]);
+            });
+
+            var backups = cluster.service("n1").backups();
+            try (InputStream archive = backups.export(before, DAY, SHARD)) {
+                backups.restore(before, DAY, SHARD, out -> {
+                    archive.transferTo(out);
+                    cluster.place(new Placement(List.of("n1"), List.of("n2")));
+                });
+            }
+            assertThat(offers).hasValue(1);
         }
     }
 }

@@ -354,6 +354,35 @@ class LedgerServiceTest {
     }
 
     @Test
+    void copiesThatSleptThroughARescueDoNotComeBack() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            ledgers.send(1, new Event(1, 1, T0, "x"));
+            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            ledgers.stop("c");
+            Event writtenOff = new Event(2, 2, T0, "x");
+            ledgers.send(1, writtenOff);
+            ledgers.stop("a");
+            ledgers.stop("b");
+            LedgerShard rescued = rescued("c", 5, null);
+            ledgers.place(rescued);
+            ledgers.start("c");
+            Event kept = new Event(3, 3, T0, "x");
+            ledgers.send(1, kept);
+
+            ledgers.place(rescued.withRescueEnded().with(new Placement(List.of("c"), THREE)));
+            ledgers.start("a");
+            ledgers.start("b");
+
+            until(() -> THREE.stream().allMatch(id -> ledgers.copy(id, 1).isPresent()));
+            until(() -> ledgers.copy("c", 1)
+                    .filter(copy -> copy.members().size() == 3)
+                    .isPresent());
+            assertThat(ledgers.send(1, kept).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+            assertThat(ledgers.send(1, writtenOff).verdict(0)).isEqualTo(Verdict.COUNTED);
+        }
+    }
+
+    @Test
     void theOtherCopiesOutlastASurvivorThatLacksARelease() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));

@@ -47,7 +47,8 @@ class SplitsTest {
     void aChildThatOnlyStoresHereGivesBackItsListeners() throws Exception {
         try (var views = new BareLedgers(root, List.of());
                 var splits = new Splits(Environment.SYSTEM, "n1", Map.of(), views, _ -> OptionalLong.of(T0))) {
-            views.place(new LedgerShard(2, HashRange.ALL, Placement.on(List.of("n1", "n2", "n3")), 1, 0, null, "n1"));
+            views.place(new LedgerShard(2, HashRange.ALL, Placement.on(List.of("n1", "n2", "n3")), 1, 0, null)
+                    .withStoring("n1"));
             Ledger unneeded = withOneListener();
             splits.keepFirstState(2, unneeded);
 

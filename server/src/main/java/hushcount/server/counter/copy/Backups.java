@@ -19,8 +19,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.Lock;
@@ -90,7 +94,7 @@ public final class Backups {
     }
 
     /**
-     * Returns once one holder of the shard has the archive on its disk. The others repair themselves from that one.
+     * Returns once one holder that stays with the shard has the archive on its disk. The others repair themselves from that one.
      *
      * @throws DamageException if the bytes are not what was published of that shard and day
      */
@@ -118,17 +122,32 @@ public final class Backups {
                     .writeInt(shard)
                     .toByteArray();
             Duration patience = FOR_RESTORE.plus(FOR_EACH_MEBIBYTE.multipliedBy(Files.size(offered) >> 20));
-            peerFiles.withAnyHolder(view.topology().counters().get(shard).holders(), shard, node -> {
-                try {
-                    peers.call(Peers.Lane.FILES, node, PeerMethod.RESTORE_COUNTS, request, patience)
-                            .join();
-                } catch (CompletionException e) {
-                    throw new IOException(RpcException.describe(e), e);
-                }
-            });
+            // A copy that is leaving may be dropped on a report from before it had the archive.
+            Set<String> served = new HashSet<>();
+            for (List<String> staying = staying(view, shard);
+                    Collections.disjoint(served, staying);
+                    staying = staying(view, shard)) {
+                peerFiles.withAnyHolder(staying, shard, node -> {
+                    try {
+                        peers.call(Peers.Lane.FILES, node, PeerMethod.RESTORE_COUNTS, request, patience)
+                                .join();
+                    } catch (CompletionException e) {
+                        throw new IOException(RpcException.describe(e), e);
+                    }
+                    served.add(node);
+                });
+            }
         } finally {
             Files.deleteIfExists(offered);
         }
+    }
+
+    private List<String> staying(View earlier, int shard) {
+        return Objects.requireNonNullElse(views.current(), earlier)
+                .topology()
+                .counters()
+                .get(shard)
+                .target();
     }
 
     private byte[] receive(byte[] request) {

@@ -169,6 +169,8 @@ public final class ShardCopy {
                 current,
                 missing.stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),
                 missing.stream().anyMatch(store::isDamaged),
+                store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
+                        .anyMatch(day -> view.newestOf(day).isEmpty()),
                 trouble == null ? store.saveFailure() : trouble);
     }
 

@@ -2,17 +2,19 @@ package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Schedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One shard's files: {@code 2026-03-06.log} while a day is open, then {@code 2026-03-06.archive}. */
-record ShardDirectory(Path root) {
+public record ShardDirectory(Path root) {
     private static final Pattern NAME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(log|archive)");
 
     Path log(int day) {
@@ -53,6 +55,22 @@ record ShardDirectory(Path root) {
     void deleteDay(int day) throws IOException {
         Files.deleteIfExists(log(day));
         Directories.deleteTree(archive(day));
+    }
+
+    /**
+     * For a shard that has moved away. No successor has a day that the controller has no record of. If that is here, all retained
+     * days stay, since the operator may yet go on from the controller that knew them.
+     */
+    public void deleteAfterMove(Schedule schedule) throws IOException {
+        NavigableSet<Integer> days = archives();
+        days.addAll(logs());
+        if (Collections.disjoint(days.tailSet(schedule.firstRetainedDay()), schedule.unrecordedDays())) {
+            Directories.deleteTree(root);
+            return;
+        }
+        for (int expired : days.headSet(schedule.firstRetainedDay())) {
+            deleteDay(expired);
+        }
     }
 
     private NavigableSet<Integer> days(String kind) throws IOException {
