@@ -18,9 +18,15 @@ distribution from left to right. At a new salt, the rest of the day is drawn giv
 - A salt from the history's digest tells an analyst whether two histories are equal.
 - A wholly new tree at each salt spends the budget again after every election.
 
+**The review.** A model that had not written it compared 58,050 values on real clusters with its own implementation, and found no exact difference after rollbacks. It showed that the proof's two budgets leave out
+listing's tries under `lookups = "listed"`, which the proof now says. It also found that a test clock's steps of two minutes gave a new salt in every minute. Minutes that share a seal now share a salt.
+
 **What is left.** Two histories cost two budgets, and a value that was published can change, which is L16. A snapshot that includes the leaders' memory brings their tags back. Days that 1.0.0 or 2.0.0 planned keep the old rule.
 
 **Cost.** Every salt of the day adds to each value's work: on a busy machine 2 µs with one salt, 7 µs with 10, 53 µs with 100 and 230 µs with 1,440. A minute with a new salt also tests every unlisted key above the floor before it closes.
-The cheap bound for listing bars knew only the old rule and is gone, so a bar for 256 minutes takes 24 µs. Up to 2,900 Gaussians now enter a value, so the proof needs a tighter bound on the quantile's error. It was measured again, on 200,000 inputs.
+The cheap bound for listing bars knew only the old rule and is gone, so a bar for 256 minutes takes 24 µs. Up to 2,900 Gaussians now enter a value, so the proof needs a tighter bound on the quantile's error. It was measured again.
+
+On one node with a million such keys, the two releases after a restart took 1.7 s and 8.6 s, where 2.0.0 takes 0.5 s. With 120 salts they took 15 s and 23 s. On three nodes and four cores, a look-up of
+250,000 keys took 5.5 s with 4 salts and 34 s with 276, and got 503 with 1,372. That last is open, as R29.
 
 **Tests.** `WithholdingIT.aMinuteThatIsPublishedAgainAfterAnUnseenRollbackHasOtherNoise`, `SaltedNoiseTest`, `GoldenTest` and `ProposerTest`. The counters' tests and the simulation run with changing salts.

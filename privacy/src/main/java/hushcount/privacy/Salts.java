@@ -46,9 +46,9 @@ public final class Salts {
         return longer;
     }
 
-    /** Whether a next minute with this seed has a new salt. */
+    /** Whether a next minute with this seed has a new salt. A minute that no ledger sealed by itself has the seed 0, and no events. */
     public boolean changeWith(long seed) {
-        return seed != lastSeed;
+        return seed != 0 && seed != lastSeed;
     }
 
     /** The salt of a run of minutes, of which the first is number 0. */

@@ -79,6 +79,11 @@ class SaltedNoiseTest {
     }
 
     @Test
+    void minutesThatWereSealedWithAnEarlierOneKeepItsSalt() {
+        assertThat(Salts.of(0, new long[] {7, 0, 7, 0, 0, 7}).end(1)).isEqualTo(MINUTES);
+    }
+
+    @Test
     void aDayThatAnEarlierReleasePlannedIgnoresSalts() {
         Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY, CALIBRATION, Fixtures.SECRET, null, null));
         long[] plain = Fixtures.noise(publisher, KEY);

@@ -63,7 +63,7 @@ final class CapPlanner {
                 activity = standing instanceof View.Published published ? lookUp(state, published) : null;
                 boolean coming = standing instanceof View.Published || standing == View.Unreadable.NOT_YET;
                 if (activity == null && coming) {
-                    if (patience.timesSpent(nowMillis) == 0) {
+                    if (patience.timesSpent(state, nowMillis) == 0) {
                         return Optional.empty();
                     }
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));

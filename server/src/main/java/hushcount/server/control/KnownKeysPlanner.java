@@ -95,7 +95,7 @@ final class KnownKeysPlanner {
             return Optional.of(draft.resultNow());
         }
         boolean underWay = draft != null && !draft.isDone();
-        long spent = patience.timesSpent(nowMillis);
+        long spent = patience.timesSpent(state, nowMillis);
         if (underWay ? spent >= 2 : spent >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",

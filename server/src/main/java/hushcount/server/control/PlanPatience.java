@@ -8,12 +8,12 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * How long the next plan waits for the day before's release of 22:55, and for reading it. Until 23:50 it waits whatever happens, so
- * that no passing fault or load decides a plan. After that it waits for seconds only, since a day takes no events without one.
+ * How long the next plan waits for the day before's release of 22:55, and for reading it. Until shortly before the day's first
+ * events may come, it waits whatever happens, so that no passing fault or load decides a plan. After that it waits for seconds only, since a day takes no events without one.
  */
 final class PlanPatience {
     private static final Duration LAST_CHANCE = Duration.ofSeconds(10);
-    private static final int HURRIED_MINUTES = 10;
+    private static final Duration BEFORE_FIRST_EVENTS = Duration.ofMinutes(5);
     private static final Duration LEAST_BETWEEN_TRIES = Duration.ofMillis(500);
     private static final Duration MOST_BETWEEN_TRIES = Duration.ofSeconds(30);
 
@@ -51,8 +51,10 @@ final class PlanPatience {
     }
 
     /** How many times over it has run out; 0 while it lasts. */
-    long timesSpent(long nowMillis) {
-        boolean hurried = Minutes.of(nowMillis) >= Minutes.firstOf(Minutes.day(awaitedMinute) + 1) - HURRIED_MINUTES;
+    long timesSpent(ControllerState state, long nowMillis) {
+        Duration lead = state.policy().settings().earliness().plus(BEFORE_FIRST_EVENTS);
+        boolean hurried =
+                nowMillis + lead.toMillis() >= Minutes.startMillis(Minutes.firstOf(Minutes.day(awaitedMinute) + 1));
         return hurried ? (env.nanoTime() - sinceNanos) / LAST_CHANCE.toNanos() : 0;
     }
 

@@ -104,6 +104,16 @@ class CapPlannerTest {
     }
 
     @Test
+    void soTheyDoOnceTomorrowsEventsMayCome() {
+        Settings usual = cluster.state.policy().settings();
+        cluster.order(new AdminRequest.ApplyConfig(
+                new Settings(usual.privacy(), usual.lateness(), Duration.ofMinutes(30), 0)));
+        nowMillis = Minutes.startMillis(MIDNIGHT + 23 * 60 + 25);
+        assertThat(afterSeconds(0)).isEmpty();
+        assertThat(afterSeconds(11)).isPresent();
+    }
+
+    @Test
     void silentCountersDoToo() {
         nowMillis = HURRIED_MILLIS;
         publish(Activity.MINUTE + 1);
