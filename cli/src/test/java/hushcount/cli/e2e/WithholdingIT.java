@@ -12,6 +12,7 @@ import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Status;
+import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.Role;
 import hushcount.server.store.BackupCipher;
 import hushcount.server.store.Directories;
@@ -408,8 +409,11 @@ class WithholdingIT {
 
     private static boolean rosterNames(LocalNode holder, String node) {
         try {
-            return Files.readString(holder.directory().roster(), StandardCharsets.ISO_8859_1)
-                    .contains('"' + node + '"');
+            return RosterKeeper.load(
+                            ClusterDirectory.readConfig(holder.directory().config()),
+                            holder.directory().roster())
+                    .node(node)
+                    .isPresent();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
