@@ -3,7 +3,6 @@
 From models that tested or fixed 3.0.0. None is shown to be a bug, unless it says so.
 
 ## Core
-- After the controller is rolled back, nodes may delete copies of shards that had moved, once the day is abandoned. A dropped counter copy is deleted, not set aside.
 - A storing copy now loads whenever a member is left out, and a silent newcomer is given up after 1.9 s. Neither was seen to worsen overload ([H18](bugs/H18.md)).
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.

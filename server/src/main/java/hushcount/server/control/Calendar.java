@@ -176,7 +176,7 @@ final class Calendar {
                         .holds(),
                 old.agreed());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
-        long version = Math.max(state.version(), seenVersion) + (1L << 32);
+        long version = Math.max(state.version(), seenVersion) + View.ROLLBACK_LEAP;
         Topology lost = state.topology();
         Roster roster = lost.roster().withVersion(version);
         Topology topology =

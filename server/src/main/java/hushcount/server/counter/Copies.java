@@ -1,6 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.env.Environment;
+import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.OpenArchives;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardDirectory;
@@ -12,9 +13,11 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntPredicate;
@@ -36,6 +39,10 @@ final class Copies implements AutoCloseable {
     /** More threads than processors would starve the compiler at a node's start, and so run slow code for longer. */
     private final Semaphore restoring;
 
+    /** The version of the last view that gave this process each shard. */
+    private final Map<Integer, Long> heldAtVersion = new HashMap<>();
+
+    private final Map<Integer, ShardDirectory> toHandOver = new HashMap<>();
     private boolean closed;
 
     Copies(Environment env, Path root, String self, KeyHasher hasher, ShardCopy.KnownKeySource knownKeys) {
@@ -69,7 +76,11 @@ final class Copies implements AutoCloseable {
     /** Opens the copies that are new, and deletes those that have moved away. */
     synchronized void follow(View view) throws IOException {
         List<Placement> placements = view.topology().counters();
+        toHandOver.clear();
         for (int shard = 0; shard < placements.size() && !closed; shard++) {
+            if (placements.get(shard).heldBy(self)) {
+                heldAtVersion.put(shard, view.version());
+            }
             if (placements.get(shard).heldBy(self) && !byShard.containsKey(shard)) {
                 byShard.put(
                         shard,
@@ -89,8 +100,35 @@ final class Copies implements AutoCloseable {
         for (Path path : Directories.list(root)) {
             String name = path.getFileName().toString();
             if (name.matches("\\d{1,9}") && isElsewhere.test(Integer.parseInt(name))) {
-                new ShardDirectory(path).deleteAfterMove(view.schedule());
+                letGo(view, Integer.parseInt(name));
             }
+        }
+    }
+
+    /** The shards that are elsewhere, and whose holders may lack days that are here. */
+    synchronized Map<Integer, ShardDirectory> toHandOver() {
+        return new TreeMap<>(toHandOver);
+    }
+
+    /** Does nothing if the shard has come back since. */
+    synchronized void deleteHandedOver(View view, int shard) throws IOException {
+        ShardDirectory folder = toHandOver.remove(shard);
+        if (folder != null) {
+            folder.deleteAfterMove(view.schedule());
+        }
+    }
+
+    /** The controller ends a move only once the successors have every day, but a rollback takes a shard away unchecked. */
+    private void letGo(View view, int shard) throws IOException {
+        ShardDirectory folder = new ShardDirectory(directory(shard));
+        Long held = heldAtVersion.get(shard);
+        // The leap may begin at an older version than this node has seen.
+        boolean movedInThisHistory = held != null && view.version() - held < View.ROLLBACK_LEAP / 2;
+        if (movedInThisHistory || Handover.daysInDoubt(view, shard, folder).isEmpty()) {
+            folder.deleteAfterMove(view.schedule());
+        } else {
+            folder.deleteExpired(view.schedule());
+            toHandOver.put(shard, folder);
         }
     }
 

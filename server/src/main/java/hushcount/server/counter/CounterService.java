@@ -8,6 +8,7 @@ import hushcount.server.catalogue.KnownKey;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.Backups;
+import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
@@ -24,15 +25,21 @@ import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** A node's counters. They follow the view from the moment they are made. */
 public final class CounterService implements AutoCloseable {
+    private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
+
     private final ClusterView views;
     private final Copies copies;
     private final Driver driver;
@@ -41,6 +48,7 @@ public final class CounterService implements AutoCloseable {
     private final ReadServer server;
     private final CounterReader reader;
     private final Backups backups;
+    private final Worker handing;
 
     public CounterService(
             Environment env,
@@ -63,6 +71,8 @@ public final class CounterService implements AutoCloseable {
                 env, peers, views, hasher, files, shard -> copies.get(shard).map(ShardCopy::store));
         reader = new ClusterReader(env, genesis, peers);
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
+        Handover handover = new Handover(directory.resolve("handover"), peerFiles, backups);
+        handing = new Worker(env, "counter-handover", () -> handOver(handover));
         gauge(
                 metrics,
                 "missing_days",
@@ -79,6 +89,7 @@ public final class CounterService implements AutoCloseable {
         driver.start();
         checkpointer.start();
         maintenance.start();
+        handing.start();
     }
 
     /** To be called when a shared file has arrived, for which a minute may be waiting. */
@@ -134,8 +145,19 @@ public final class CounterService implements AutoCloseable {
         driver.close();
         checkpointer.close();
         maintenance.close();
+        handing.close();
         server.close();
         copies.close();
+    }
+
+    private Duration handOver(Handover handover) throws IOException {
+        for (var stray : copies.toHandOver().entrySet()) {
+            View view = Objects.requireNonNull(views.current());
+            if (!view.progress().halted() && handover.advance(view, stray.getKey(), stray.getValue())) {
+                copies.deleteHandedOver(view, stray.getKey());
+            }
+        }
+        return BETWEEN_HANDOVERS;
     }
 
     private static Optional<List<KnownKey>> knownKeys(LocalFiles files, Day day, int shard) {

@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
+    /** What a rollback adds to the version. No history has as many changes. */
+    public static final long ROLLBACK_LEAP = 1L << 32;
+
     public View {
         schedule = schedule.completedBy(topology);
     }

@@ -69,6 +69,8 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private int firstRetainedDay;
     private int shards = SHARDS;
     private int durableMinute;
+    private int lostThroughMinute;
+    private long leap;
 
     private record Running(CounterService service, FileCopier copier) {}
 
@@ -211,6 +213,14 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         announce();
     }
 
+    /** The controller has gone back to an earlier placement, and the operator abandons the day. */
+    void rollBackTo(Placement earlier) {
+        placement = earlier;
+        lostThroughMinute = nextMinute;
+        leap = View.ROLLBACK_LEAP - nextVersion();
+        abandonDay();
+    }
+
     /** Gives the days from one on another number of shards. */
     void divide(int fromDay, int count) {
         shards = count;
@@ -298,12 +308,13 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     private void announce() {
-        long version = nextVersion();
+        long version = nextVersion() + leap;
+        leap = 0;
         Roster roster = new Roster(1, List.of(), placement);
         show(new View(
                 version,
                 new Topology(version, roster, origin, List.of(), Collections.nCopies(shards, placement), List.of()),
                 new Schedule(version, MIDNIGHT, firstRetainedDay, List.copyOf(days.values())),
-                new Progress(published, nextMinute, durableMinute, 1, 0)));
+                new Progress(published, nextMinute, durableMinute, 1, lostThroughMinute)));
     }
 }

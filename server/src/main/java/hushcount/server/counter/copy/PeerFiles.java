@@ -114,6 +114,16 @@ public final class PeerFiles {
         fetch(nodes, name(shard, ARCHIVE, day), scratch, use);
     }
 
+    /** False too if the node does not answer. */
+    boolean hasArchive(String node, int shard, int day) {
+        try {
+            withAnyOffer(List.of(node), name(shard, ARCHIVE, day), _ -> {});
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Tries the nodes that answer and have the shard open, until one serves. */
     void withAnyHolder(List<String> nodes, int shard, Errand errand) throws IOException {
         withAnyOffer(nodes, name(shard, NOTHING, 0), errand);

@@ -62,15 +62,22 @@ public record ShardDirectory(Path root) {
      * days stay, since the operator may yet go on from the controller that knew them.
      */
     public void deleteAfterMove(Schedule schedule) throws IOException {
-        NavigableSet<Integer> days = archives();
-        days.addAll(logs());
-        if (Collections.disjoint(days.tailSet(schedule.firstRetainedDay()), schedule.unrecordedDays())) {
+        deleteExpired(schedule);
+        if (Collections.disjoint(allDays(), schedule.unrecordedDays())) {
             Directories.deleteTree(root);
-            return;
         }
-        for (int expired : days.headSet(schedule.firstRetainedDay())) {
+    }
+
+    public void deleteExpired(Schedule schedule) throws IOException {
+        for (int expired : allDays().headSet(schedule.firstRetainedDay())) {
             deleteDay(expired);
         }
+    }
+
+    private NavigableSet<Integer> allDays() throws IOException {
+        NavigableSet<Integer> days = archives();
+        days.addAll(logs());
+        return days;
     }
 
     private NavigableSet<Integer> days(String kind) throws IOException {

@@ -1,0 +1,96 @@
+package hushcount.server.counter.copy;
+
+import hushcount.formats.Minutes;
+import hushcount.server.counter.file.Archive;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.DayLog;
+import hushcount.server.store.Directories;
+import hushcount.server.view.Day;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A controller that was rolled back may have forgotten a move, and lists nodes that have since deleted the shard. The node
+ * to which it moved gives them its closed days back. For one thread.
+ */
+public final class Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
+    private final Path scratch;
+    private final PeerFiles peerFiles;
+    private final Backups backups;
+    private final Set<Path> unfit = new HashSet<>();
+
+    public Handover(Path scratch, PeerFiles peerFiles, Backups backups) {
+        this.scratch = scratch;
+        this.peerFiles = peerFiles;
+        this.backups = backups;
+    }
+
+    /** The retained days in a shard's folder that were published before the latest rollback. */
+    public static List<Integer> daysInDoubt(View view, int shard, ShardDirectory folder) {
+        return view.schedule().days().stream()
+                .filter(day -> day.closing() != null && shard < day.counterShards())
+                .map(Day::number)
+                .filter(day -> day >= view.schedule().firstRetainedDay()
+                        && day <= Minutes.day(view.progress().lostThroughMinute()))
+                .filter(day -> Files.exists(folder.archive(day)) || Files.exists(folder.log(day)))
+                .toList();
+    }
+
+    /** Offers what no holder has, and returns whether each has all of it. The holders repair themselves from one another. */
+    public boolean advance(View view, int shard, ShardDirectory folder) throws IOException {
+        boolean done = true;
+        for (int day : daysInDoubt(view, shard, folder)) {
+            List<String> staying = view.topology().counters().get(shard).target();
+            long having = staying.stream()
+                    .filter(node -> peerFiles.hasArchive(node, shard, day))
+                    .count();
+            done &= having == staying.size();
+            if (having == 0 && !unfit.contains(folder.archive(day))) {
+                offer(view, shard, folder, day);
+            }
+        }
+        return done;
+    }
+
+    private void offer(View view, int shard, ShardDirectory folder, int day) throws IOException {
+        try {
+            // Before the work of making an archive, which silent holders would waste each time.
+            peerFiles.withAnyHolder(view.topology().counters().get(shard).target(), shard, _ -> {});
+            Path archive = Files.exists(folder.archive(day)) ? folder.archive(day) : archiveOf(folder.log(day));
+            backups.restore(view, day, shard, out -> Files.copy(archive, out));
+            LOG.info("Gave counter shard {} of {} back to its holders", shard, Minutes.formatDay(day));
+        } catch (DamageException | InternalError e) {
+            unfit.add(folder.archive(day));
+            LOG.warn("Counter shard {} of {} cannot be given back: {}", shard, Minutes.formatDay(day), e.toString());
+        } catch (IOException e) {
+            LOG.debug("Counter shard {} was not given back this time", shard, e);
+        } finally {
+            Directories.deleteTree(scratch);
+        }
+    }
+
+    /** Opening a log changes its length for a moment, and the shard may come back here meanwhile, so this opens a copy. */
+    private Path archiveOf(Path log) throws IOException {
+        Directories.deleteTree(scratch);
+        Path archive = Directories.create(scratch).resolve("archive");
+        try (DayLog copy = new DayLog(Files.copy(log, scratch.resolve("log")))) {
+            copy.recover();
+            DayContents contents = copy.contents();
+            if (contents == null) {
+                throw new DamageException("it holds no checkpoint");
+            }
+            Archive.write(contents, archive);
+        }
+        return archive;
+    }
+}
