@@ -16,6 +16,7 @@ import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.settings.Settings;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Option;
 /** One ledger replica's state machine on one thread, without Raft or a disk. Only the machine's own CPU time is counted. */
 @Command(name = "ledger", description = "Time and memory per counted event in one ledger replica.")
 final class LedgerBenchmark implements Runnable {
-    static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
+    static final Scratch SCRATCH = new Scratch(Path.of(System.getProperty("java.io.tmpdir")));
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int EVENTS_PER_ENTRY = 5_000;

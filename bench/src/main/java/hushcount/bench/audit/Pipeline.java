@@ -27,6 +27,7 @@ import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.EventBatch;
@@ -47,7 +48,7 @@ final class Pipeline implements AutoCloseable {
     private static final Genesis.HashKey KEY = new Genesis.HashKey(1, 2);
     private static final Genesis GENESIS =
             new Genesis("audit", KEY, KEY, KEY, 1, List.of(), Settings.DEFAULT, List.of(), null);
-    private static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
+    private static final Scratch SCRATCH = new Scratch(Path.of(System.getProperty("java.io.tmpdir")));
     private static final Origin ORIGIN = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, HashRange.ALL)));
 
     private final KeyHasher hasher = new KeyHasher(KEY);

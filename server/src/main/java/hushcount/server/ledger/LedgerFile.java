@@ -7,6 +7,7 @@ import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.Scratch;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -27,7 +28,7 @@ final class LedgerFile implements AutoCloseable {
     static Ledger read(Genesis genesis, Path scratch, Path file) throws IOException {
         boolean formatOne = ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE);
         try (var in = new ChecksummedInput(file, formatOne ? IN_FORMAT_ONE : FORMAT);
-                var rebuild = new Rebuild(genesis, scratch, formatOne)) {
+                var rebuild = new Rebuild(genesis, new Scratch(scratch), formatOne)) {
             while (in.hasMore()) {
                 rebuild.add(in.readSized());
             }

@@ -13,6 +13,7 @@ import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -255,7 +256,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             close();
             for (Origin.Shard first : origin.shards()) {
                 if (first.id() == shard) {
-                    ledger = Ledger.empty(genesis, scratch, origin, first);
+                    ledger = Ledger.empty(genesis, new Scratch(scratch), origin, first);
                     outbox.restart(ledger.end(), null);
                     publish(ledger);
                 }

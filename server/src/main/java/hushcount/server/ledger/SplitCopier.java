@@ -4,6 +4,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Twin;
+import hushcount.server.store.Scratch;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ final class SplitCopier {
     }
 
     private Seed newSeed(Image image) throws IOException {
-        return new Seed(new Twin(genesis, scratch, image), seedDirectory);
+        return new Seed(new Twin(genesis, new Scratch(scratch), image), seedDirectory);
     }
 
     private void giveUpSeed(Throwable cause) {

@@ -14,6 +14,7 @@ import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
@@ -31,7 +32,7 @@ public final class Fixtures {
     public static final int NOON = Minutes.firstOf(DAY) + 720;
     public static final List<String> FIELDS = List.of("track", "region");
     /** The files there have no names. */
-    public static final Path SCRATCH = Path.of("target");
+    public static final Scratch SCRATCH = new Scratch(Path.of("target"));
 
     public static final Genesis GENESIS = new Genesis(
             "test",

@@ -3,10 +3,10 @@ package hushcount.server.ledger.state;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.ledger.table.ListenerDay;
+import hushcount.server.store.Scratch;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -17,10 +17,10 @@ final class Days {
     private record Day(int number, ListenerDay table) {}
 
     private final long salt;
-    private final Path scratch;
+    private final Scratch scratch;
     private Day[] days = {};
 
-    Days(long salt, Path scratch) {
+    Days(long salt, Scratch scratch) {
         this.scratch = scratch;
         this.salt = salt;
     }

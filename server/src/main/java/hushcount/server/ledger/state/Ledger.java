@@ -7,13 +7,13 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.FormatOne;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdicts;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,7 +59,7 @@ public final class Ledger implements AutoCloseable {
     private final Judge judge;
     private Standing standing;
 
-    private Ledger(Genesis genesis, Path scratch, Standing standing, Outflow outflow, Fence fence) {
+    private Ledger(Genesis genesis, Scratch scratch, Standing standing, Outflow outflow, Fence fence) {
         this(genesis, standing, outflow, fence, new Days(genesis.countKey().k0(), scratch));
     }
 
@@ -72,8 +72,8 @@ public final class Ledger implements AutoCloseable {
         this.judge = new Judge(genesis.countKey(), days, outflow);
     }
 
-    /** The scratch directory is made once heavy listeners have ids for it. Its files have no names. */
-    public static Ledger empty(Genesis genesis, Path scratch, Origin origin, Origin.Shard shard) {
+    /** The scratch takes heavy listeners' older ids. */
+    public static Ledger empty(Genesis genesis, Scratch scratch, Origin origin, Origin.Shard shard) {
         return new Ledger(
                 genesis,
                 scratch,
@@ -83,7 +83,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     /** Starts from an {@link Image}'s first piece; {@link #load} must get the others. */
-    public static Ledger restore(Genesis genesis, Path scratch, byte[] firstPiece) {
+    public static Ledger restore(Genesis genesis, Scratch scratch, byte[] firstPiece) {
         ByteReader in = new ByteReader(firstPiece);
         Ledger ledger = readHead(genesis, scratch, in);
         ledger.days.readLayouts(in);
@@ -91,11 +91,11 @@ public final class Ledger implements AutoCloseable {
     }
 
     /** Starts from the first piece of a format-1 image; {@link #loadFormatOne} must get the others. */
-    static Ledger restoreFormatOne(Genesis genesis, Path scratch, byte[] firstPiece) {
+    static Ledger restoreFormatOne(Genesis genesis, Scratch scratch, byte[] firstPiece) {
         return readHead(genesis, scratch, new ByteReader(firstPiece));
     }
 
-    private static Ledger readHead(Genesis genesis, Path scratch, ByteReader in) {
+    private static Ledger readHead(Genesis genesis, Scratch scratch, ByteReader in) {
         return new Ledger(genesis, scratch, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
     }
 

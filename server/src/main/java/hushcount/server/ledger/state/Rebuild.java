@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.server.identity.Genesis;
-import java.nio.file.Path;
+import hushcount.server.store.Scratch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +22,18 @@ public final class Rebuild implements AutoCloseable {
     }
 
     private final Genesis genesis;
-    private final Path scratch;
+    private final Scratch scratch;
     private final boolean formatOne;
     private Part part = Part.IMAGE;
     private @Nullable Ledger ledger;
     private boolean lackedRoom;
 
-    public Rebuild(Genesis genesis, Path scratch) {
+    public Rebuild(Genesis genesis, Scratch scratch) {
         this(genesis, scratch, false);
     }
 
     /** With {@code formatOne}, the image's pieces have the first stored format. */
-    public Rebuild(Genesis genesis, Path scratch, boolean formatOne) {
+    public Rebuild(Genesis genesis, Scratch scratch, boolean formatOne) {
         this.genesis = genesis;
         this.scratch = scratch;
         this.formatOne = formatOne;

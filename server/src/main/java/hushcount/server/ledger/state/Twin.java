@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.server.identity.Genesis;
-import java.nio.file.Path;
+import hushcount.server.store.Scratch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class Twin implements AutoCloseable {
     private boolean upset;
 
     /** Takes over the image. */
-    public Twin(Genesis genesis, Path scratch, Image image) {
+    public Twin(Genesis genesis, Scratch scratch, Image image) {
         this.image = image;
         this.rebuild = new Rebuild(genesis, scratch);
     }

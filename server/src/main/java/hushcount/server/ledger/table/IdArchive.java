@@ -1,6 +1,6 @@
 package hushcount.server.ledger.table;
 
-import java.nio.file.Path;
+import hushcount.server.store.Scratch;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +25,13 @@ final class IdArchive {
     private int owner;
 
     /** What the archives of one table have in common. */
-    record Home(Path directory, PagePool pool, long salt) {}
+    record Home(Scratch scratch, PagePool pool, long salt) {}
 
     /** It must then get that many ids of each listener, in order. */
     IdArchive(Home home, int[] counts) {
         starts = startsOf(counts);
         salt = home.salt();
-        file = new IdFile(home.directory(), starts[counts.length]);
+        file = new IdFile(home.scratch(), starts[counts.length]);
         filter = new Region(home.pool(), Long.BYTES);
         filter.add(wordAt(file.size) + 1);
     }

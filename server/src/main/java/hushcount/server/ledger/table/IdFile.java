@@ -1,18 +1,10 @@
 package hushcount.server.ledger.table;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import hushcount.server.store.Directories;
-import java.io.EOFException;
+import hushcount.server.store.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -34,20 +26,19 @@ final class IdFile {
 
     final int size;
 
-    private final FileChannel channel;
+    private final Scratch.Space space;
     private final int[] checksums;
     private final long[] firstIds;
     private ByteBuffer unwritten = blocks(BLOCKS_AT_ONCE);
     private int added;
     private int users = 1;
 
-    IdFile(Path directory, int size) {
+    IdFile(Scratch scratch, int size) {
         this.size = size;
         checksums = new int[Math.ceilDiv(size, IN_BLOCK)];
         firstIds = new long[checksums.length];
         try {
-            Path file = Files.createTempFile(Directories.create(directory), "ids-", "");
-            channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
+            space = scratch.open();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -107,7 +98,7 @@ final class IdFile {
     void release() {
         if (--users == 0) {
             try {
-                channel.close();
+                space.close();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -120,9 +111,7 @@ final class IdFile {
             firstIds[block] = unwritten.getLong((block - firstBlock) * BLOCK_BYTES);
         }
         try {
-            for (unwritten.limit((endBlock - firstBlock) * BLOCK_BYTES); unwritten.hasRemaining(); ) {
-                channel.write(unwritten, (long) firstBlock * BLOCK_BYTES + unwritten.position());
-            }
+            space.write(unwritten.limit((endBlock - firstBlock) * BLOCK_BYTES), (long) firstBlock * BLOCK_BYTES);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -132,11 +121,7 @@ final class IdFile {
     private ByteBuffer read(int firstBlock, ByteBuffer into) {
         int count = Math.min(into.capacity() / BLOCK_BYTES, checksums.length - firstBlock);
         try {
-            for (into.clear().limit(count * BLOCK_BYTES); into.hasRemaining(); ) {
-                if (channel.read(into, (long) firstBlock * BLOCK_BYTES + into.position()) < 0) {
-                    throw new EOFException("a scratch file of event ids is cut short");
-                }
-            }
+            space.read(into.clear().limit(count * BLOCK_BYTES), (long) firstBlock * BLOCK_BYTES);
             for (int block = 0; block < count; block++) {
                 if (checksum(into, block) != checksums[firstBlock + block]) {
                     throw new IOException("a scratch file of event ids is damaged");

@@ -2,10 +2,10 @@ package hushcount.server.ledger.table;
 
 import hushcount.privacy.Admission;
 import hushcount.privacy.Parameters;
+import hushcount.server.store.Scratch;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +24,7 @@ public final class ListenerDay implements AutoCloseable {
     /** By key index. */
     private Lookup[] lookups;
 
-    private ListenerDay(long salt, Path scratch, List<Layout> layouts, int keys) {
+    private ListenerDay(long salt, Scratch scratch, List<Layout> layouts, int keys) {
         tables = new ArrayList<>(
                 layouts.stream().map(layout -> new Slots(layout, salt, scratch)).toList());
         lookups = IntStream.range(0, keys)
@@ -33,7 +33,7 @@ public final class ListenerDay implements AutoCloseable {
     }
 
     /** The salt is unknown to producers, so that they cannot crowd one line, and the same for all who share dumps. */
-    public static ListenerDay empty(long salt, Path scratch, Parameters parameters, HashRange range) {
+    public static ListenerDay empty(long salt, Scratch scratch, Parameters parameters, HashRange range) {
         int keys = parameters.keys().size();
         List<Layout> layouts = IntStream.range(0, Math.max(parameters.capRules(), Math.min(keys, 2)))
                 .mapToObj(key -> Layout.of(parameters, key))
@@ -44,7 +44,7 @@ public final class ListenerDay implements AutoCloseable {
     }
 
     /** Takes what {@link #writeLayout} wrote. It must then {@link #load} a dump of each table. */
-    public static ListenerDay readLayout(long salt, Path scratch, ByteReader in) {
+    public static ListenerDay readLayout(long salt, Scratch scratch, ByteReader in) {
         int keys = in.readVarint();
         List<Layout> layouts =
                 Stream.generate(() -> Layout.readFrom(in)).limit(in.readCount()).toList();

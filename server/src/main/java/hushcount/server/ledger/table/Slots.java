@@ -1,7 +1,7 @@
 package hushcount.server.ledger.table;
 
+import hushcount.server.store.Scratch;
 import hushcount.wire.HashRange;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -45,7 +45,7 @@ final class Slots implements AutoCloseable {
     private boolean hasPlays = true;
 
     /** @param salt unknown to producers, so that they cannot crowd one line; the same for all who share dumps */
-    Slots(Layout layout, long salt, Path scratch) {
+    Slots(Layout layout, long salt, Scratch scratch) {
         this.home = new IdArchive.Home(scratch, pool, salt);
         this.layout = layout;
         this.salt = salt;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.server.store.Scratch;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -100,7 +101,7 @@ class IdArchiveTest {
     }
 
     private static Slots slots(Path scratch) {
-        Slots slots = new Slots(LAYOUT, 1, scratch);
+        Slots slots = new Slots(LAYOUT, 1, new Scratch(scratch));
         slots.append(HashRange.ALL).begin();
         IntStream.range(1, COUNTS.length).forEach(listener -> slots.last().enter(listener, 0));
         return slots;
