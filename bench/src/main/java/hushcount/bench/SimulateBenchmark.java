@@ -67,6 +67,9 @@ final class SimulateBenchmark implements Callable<Integer> {
             description = "Without --nodes or --relayed, the counts are exact, so estimates are given.")
     boolean exact;
 
+    @Option(names = "--ordeals", description = "Without --nodes, one defect of a disk or link lasts for minutes.")
+    boolean ordeals;
+
     @Option(names = "--seed", description = "The first seed.")
     long seed;
 
@@ -113,6 +116,9 @@ final class SimulateBenchmark implements Callable<Integer> {
     }
 
     private Scenario scenario(long number) {
+        if (nodes == null && ordeals) {
+            return Scenario.ordeal(number);
+        }
         if (nodes == null) {
             return relayed ? Scenario.relayed(number) : exact ? Scenario.exact(number) : Scenario.of(number);
         }

@@ -136,6 +136,13 @@ final class Cluster {
         nodes.add(node);
     }
 
+    /** Returns as soon as some copy is on its way, or else once it is plain that none will be. */
+    void awaitMove() throws InterruptedException {
+        world.await(
+                Duration.ofSeconds(30),
+                () -> status().filter(status -> status.movingShards() > 0).isPresent());
+    }
+
     /** Drains a node, which may be dead, and switches it off. */
     void remove(SimulatedNode node) throws InterruptedException {
         nodes.remove(node);

@@ -168,8 +168,6 @@ public enum Fault {
         @Override
         void strike(Stage stage) throws InterruptedException {
             World world = stage.world();
-            // The status may still show a node as it was before a restart, and one that is gated needs both its peers.
-            world.sleep(Duration.ofSeconds(4));
             stage.cluster().settle();
             List<SimulatedNode> nodes = stage.shuffled();
             world.note("  on " + Cluster.ids(nodes.subList(0, 2)));
@@ -291,6 +289,18 @@ public enum Fault {
             return super.mishaps().stream()
                     .filter(mishap -> mishap != KILL && mishap != POWER_LOSS)
                     .toList();
+        }
+    },
+    /** Takes minutes, so it has seeds of its own. */
+    ORDEAL {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Ordeal.of(stage.world().scenario.seed()).strike(stage);
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
         }
     },
     ADMINISTER {

@@ -9,6 +9,8 @@ public enum Promise {
     P5_BUDGET,
     /** Once the faults are over, every event gets its verdict, releases catch up and the cluster settles. */
     RECOVERY,
+    /** While no data is lost, {@code status} advises giving some up only if copies are gone for good. */
+    SOUND_ADVICE,
     /** No code fails in a way that no fault explains. */
     NO_ERROR
 }

@@ -51,8 +51,9 @@ public record Scenario(
             "[privacy]\nepsilon = 20.0\nlookups = \"listed\"\n[caps]\npoints = 14\nper_key = 3\nper_hour = 9\nrepeats = \"spaced\"\n");
 
     /** Growth is listed twice, since hardly anything else splits a ledger. */
-    private static final List<Fault> FAULTS =
-            Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW)).toList();
+    private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
+            .filter(fault -> fault != Fault.ORDEAL)
+            .toList();
 
     /** A small cluster with a hard life. Most pass a midnight. */
     public static Scenario of(long seed) {
@@ -70,6 +71,30 @@ public record Scenario(
         return seed % 2 == 0
                 ? small(seed, List.of(6, 7, 9), SETTINGS, cells(3))
                 : small(seed, List.of(9, 10), SETTINGS, cells(5));
+    }
+
+    /** The seeds go through every ordeal with three nodes, then with four or five, then in two cells, and begin again. */
+    public static Scenario ordeal(long seed) {
+        Scenario base = switch (Math.floorMod(seed / Ordeal.ALL.size(), 3)) {
+            case 0 -> small(seed, List.of(3), SETTINGS, "");
+            case 1 -> small(seed, List.of(4, 5), SETTINGS, "");
+            default -> small(seed, List.of(6, 7), SETTINGS, cells(3));
+        };
+        return new Scenario(
+                seed,
+                base.nodes,
+                base.counterShards,
+                false,
+                MIDNIGHT.minusSeconds(Ordeal.of(seed).beside() == Ordeal.Beside.MIDNIGHT ? 40 : 43_210),
+                base.settings,
+                4L << 30,
+                base.snapshotBytes,
+                base.producers,
+                10,
+                Duration.ofSeconds(30),
+                List.of(Fault.ORDEAL),
+                null,
+                null);
     }
 
     private static String cells(int size) {

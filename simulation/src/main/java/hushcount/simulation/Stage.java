@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.formats.Minutes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,6 +44,12 @@ record Stage(
         begin.accept(victim);
         linger();
         end.accept(victim);
+    }
+
+    void awaitPublished(int minute) throws InterruptedException {
+        if (!world.await(Cluster.PATIENCE, () -> publications.nextMinute() > minute)) {
+            throw new Stuck(Minutes.format(minute) + " is not published: " + cluster.status());
+        }
     }
 
     List<SimulatedNode> one() {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** {@code bench/run simulate --relayed --seed N --verbose} shows what happens in one. */
 class RelayedSeedsTest {
     static LongStream seeds() {
-        return LongStream.range(0, 6);
+        return LongStream.range(0, 12);
     }
 
     @ParameterizedTest(name = "seed {0}")

@@ -136,7 +136,8 @@ final class ModelReplica implements Replica {
             case STANDING -> {
                 voters.askedBy(sender, voter.leaderHint());
                 voter.observe(term);
-                return voter.sync().thenApply(_ -> standing(voter).encode());
+                CompletableFuture<Void> saved = term == 0 ? CompletableFuture.completedFuture(null) : voter.sync();
+                return saved.thenApply(_ -> standing(voter).encode());
             }
             case DESCRIBE_SNAPSHOT -> {
                 return CompletableFuture.completedFuture(snapshots.describe().encode());
@@ -285,7 +286,7 @@ final class ModelReplica implements Replica {
                 gate.state(),
                 files.markState(),
                 files.successions(),
-                false,
+                voter.log.diskHangs(link.tuning().patience()),
                 voter.reportedIndex(),
                 files.snapshotLabel().position().getIndex());
     }

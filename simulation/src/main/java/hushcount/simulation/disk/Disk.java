@@ -27,6 +27,17 @@ public final class Disk {
 
     private static final long NANOS_PER_BYTE = 3;
 
+    private static final long HANG_POLL_NANOS = Duration.ofMillis(500).toNanos();
+
+    public enum Condition {
+        SOUND,
+        /** No sync returns. */
+        HANGS,
+        FAILS_WRITES,
+        /** Names, and what is mapped already, can still be read. */
+        FAILS_READS
+    }
+
     /** What one step did to the names: a rename is two of these. */
     record Naming(
             Inode.Directory directory,
@@ -48,6 +59,8 @@ public final class Disk {
 
     /** How long a sync of nothing takes. */
     public Duration syncTime = USUAL_SYNC_TIME;
+
+    public Condition condition = Condition.SOUND;
 
     /** What other programs take up. */
     private long foreignBytes;
@@ -142,12 +155,19 @@ public final class Disk {
     }
 
     void write(FileContent file, ByteBuffer source, long position) throws IOException {
+        failIf(Condition.FAILS_WRITES);
         long growth = Math.max(0, position + source.remaining() - file.size());
         if (growth > freeBytes()) {
             throw new IOException("No space left on device");
         }
         file.write(source, Math.toIntExact(position));
         changed(file, growth);
+    }
+
+    void failIf(Condition failing) throws IOException {
+        if (condition == failing) {
+            throw new IOException("Input/output error");
+        }
     }
 
     void truncate(FileContent file, long size) {
@@ -186,9 +206,17 @@ public final class Disk {
         long now = scheduler.nowNanos();
         busyUntilNanos = Math.max(busyUntilNanos, now) + bytes * NANOS_PER_BYTE;
         long latency = scheduler.random().nextLong(syncTime.toNanos() / 2, syncTime.toNanos() * 3 / 2);
+        parkUntil(busyUntilNanos + latency);
+        while (condition == Condition.HANGS && caller.isOpen()) {
+            parkUntil(scheduler.nowNanos() + HANG_POLL_NANOS);
+        }
+        caller.requireMounted();
+        failIf(Condition.FAILS_WRITES);
+    }
+
+    private void parkUntil(long endNanos) {
         Thread thread = Thread.currentThread();
-        long endNanos = busyUntilNanos + latency;
-        scheduler.after(endNanos - now, () -> LockSupport.unpark(thread));
+        scheduler.after(endNanos - scheduler.nowNanos(), () -> LockSupport.unpark(thread));
         boolean interrupted = false;
         while (scheduler.nowNanos() < endNanos) {
             LockSupport.park();
@@ -197,7 +225,6 @@ public final class Disk {
         if (interrupted) {
             thread.interrupt();
         }
-        caller.requireMounted();
     }
 
     private void changed(FileContent file, long growth) {

@@ -32,6 +32,7 @@ final class OpenFile extends FileChannel {
 
     @Override
     public int read(ByteBuffer target, long at) throws IOException {
+        mount.disk.failIf(Disk.Condition.FAILS_READS);
         return content().read(target, at);
     }
 
@@ -90,6 +91,7 @@ final class OpenFile extends FileChannel {
 
     @Override
     public MemorySegment map(MapMode mode, long offset, long size, Arena arena) throws IOException {
+        mount.disk.failIf(Disk.Condition.FAILS_READS);
         MemorySegment mapping = content().map(offset + size, arena).asSlice(offset);
         return mode.equals(MapMode.READ_ONLY) ? mapping.asReadOnly() : mapping;
     }

@@ -145,7 +145,7 @@ public final class Endpoint implements Peers {
         if (state != State.OPEN || server == null || !(isKnown.test(node) || server.equals(this))) {
             call.failAfter(
                     process.machine().costs.message(), RpcException.Kind.UNREACHABLE, node + " is not a known node");
-        } else if (network.loses(self(), node)) {
+        } else if (network.losesCall(self(), node)) {
             call.failAfter(SILENCE_NANOS, RpcException.Kind.UNREACHABLE, node + " does not answer");
         } else {
             byte[] copy = request.clone();

@@ -22,6 +22,7 @@ public final class Network {
     private final Scheduler scheduler;
     private final Map<String, Endpoint> listening = new LinkedHashMap<>();
     private final Set<Link> cut = new HashSet<>();
+    private final Set<Link> undialled = new HashSet<>();
     private final Map<String, Long> longestDelayNanos = new HashMap<>();
     private double lossChance;
     private int endpoints;
@@ -48,6 +49,11 @@ public final class Network {
         from.forEach(sender -> to.forEach(receiver -> cut.add(new Link(sender, receiver))));
     }
 
+    /** Loses these machines' calls to one, as a firewall does. Their answers to its own calls arrive. */
+    public void dropDials(Collection<String> from, String to) {
+        from.stream().filter(caller -> !caller.equals(to)).forEach(caller -> undialled.add(new Link(caller, to)));
+    }
+
     /** Holds up each message to or from the machine by a random time. */
     public void delay(String machine, Duration longest) {
         longestDelayNanos.put(machine, longest.toNanos());
@@ -60,6 +66,7 @@ public final class Network {
 
     public void heal() {
         cut.clear();
+        undialled.clear();
         longestDelayNanos.clear();
         lossChance = 0;
     }
@@ -67,6 +74,10 @@ public final class Network {
     @Nullable
     Endpoint find(String machine) {
         return listening.get(machine);
+    }
+
+    boolean losesCall(String from, String to) {
+        return loses(from, to) || (!undialled.isEmpty() && undialled.contains(new Link(from, to)));
     }
 
     boolean loses(String from, String to) {
