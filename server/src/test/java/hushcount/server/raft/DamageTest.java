@@ -184,6 +184,29 @@ class DamageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotThatRotsWhileTheLogIsPurgedLosesNothing(boolean furtherSnapshots) throws IOException {
+        try (var group = withSnapshots("a");
+                var writers = new Writers(group)) {
+            group.write(1, 2 * (int) TestGroup.TUNING.leastLogBytes());
+            group.await(
+                    "the last snapshot",
+                    () -> group.status("a").snapshotIndex() == group.status("a").lastIndex());
+            // Its purge is due within a second, so it meets the newcomer's catch-up and the finding of the damage.
+            flipAByte(group.files("a", "numbers").getLast());
+            group.start("b");
+            if (furtherSnapshots) {
+                writers.start();
+            }
+            group.changeMembers("a", "b");
+            writers.stop();
+            group.assertNothingLost();
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
     @Test
     void aFailedApplyIsReplayedEvenWhileAMemberIsDown() throws IOException {
         try (var group = withSnapshots("a", "b", "c")) {

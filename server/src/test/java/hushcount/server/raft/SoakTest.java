@@ -7,9 +7,6 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,25 +55,19 @@ class SoakTest {
         long seed = Long.getLong("soak.seed", 1);
         var random = new Random(31 * seed + size);
         var unloads = new Random(seed);
-        var done = new AtomicBoolean();
+        var moves = new Random(31 * seed - size);
         try (var group = new TestGroup(Rig.ratis(root), NODES.subList(0, size).toArray(String[]::new)).startAll();
-                var writers = Executors.newCachedThreadPool()) {
+                var writers = new Writers(group)) {
             group.assertNothingLost();
             group.mayStartEmpty = false;
-            List.of(TestGroup.SMALL, TestGroup.SMALL, TestGroup.LARGE)
-                    .forEach(bytes -> writers.execute(() -> {
-                        while (!done.get()) {
-                            group.tryWrite(bytes);
-                            LockSupport.parkNanos(5_000_000);
-                        }
-                    }));
+            writers.start();
             try {
                 for (int round = 0; round < Integer.getInteger("soak.rounds", 25); round++) {
                     NumberList unloaded =
                             group.node(pick(group.members(), unloads)).machine();
                     unloaded.storesOnly = unloads.nextBoolean();
                     if (size > 2 && random.nextBoolean()) {
-                        roundWithADeadMember(group, random);
+                        roundWithADeadMember(group, random, moves);
                     } else {
                         round(group, random);
                     }
@@ -86,9 +77,8 @@ class SoakTest {
                 // At once, since the other sizes may run for a long time yet.
                 System.out.println(e.getMessage());
                 throw e;
-            } finally {
-                done.set(true);
             }
+            writers.stop();
             group.assertNothingLost();
             System.out.printf(
                     "seed %d, %d members: %d acknowledged, none lost%n", seed, size, group.acknowledgements());
@@ -112,7 +102,7 @@ class SoakTest {
     }
 
     /** The group must work throughout the absence, with the operator's word only if it has no voter left that both remembers and kept running. The faults go on while the member is taken back. */
-    private void roundWithADeadMember(TestGroup group, Random random) throws Exception {
+    private void roundWithADeadMember(TestGroup group, Random random, Random moves) throws Exception {
         String away = pick(group.members(), random);
         List<String> present = group.others(away);
         String forgetful = pick(present, random);
@@ -142,9 +132,13 @@ class SoakTest {
             return group.tryWrite(TestGroup.SMALL) && present.stream().allMatch(group::isOpen);
         });
 
+        if (moves.nextBoolean()) {
+            moveBeside(group, away, pick(present, moves), outsider(group, moves));
+        }
+
         if (random.nextInt(4) == 0) {
             // As many of the voters die as the left-out member can make up for.
-            List<String> dead = present.subList(0, present.size() / 2);
+            List<String> dead = group.others(away).subList(0, present.size() / 2);
             System.out.printf("%tT group %d: %s die as %s returns%n", System.currentTimeMillis(), group.id, dead, away);
             group.stop(dead.toArray(String[]::new));
             group.start(away);
@@ -156,6 +150,17 @@ class SoakTest {
         }
         group.awaitVoters(group.members());
         group.members().forEach(group::awaitOpen);
+    }
+
+    /** The dead member keeps its place, and has heard nothing of the newcomer when it returns. */
+    private static void moveBeside(TestGroup group, String dead, String leaving, String joining) {
+        System.out.printf("%tT group %d: %s gives way to %s%n", System.currentTimeMillis(), group.id, leaving, joining);
+        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining)).toList();
+        group.start(joining);
+        group.steer(target, target.stream().filter(node -> !node.equals(dead)).toList());
+        group.announce(target.toArray(String[]::new));
+        group.stop(leaving);
+        group.others(dead).forEach(group::awaitOpen);
     }
 
     private void strikeTwice(TestGroup group, List<String> nodes, String forgetful, Random random) throws Exception {
