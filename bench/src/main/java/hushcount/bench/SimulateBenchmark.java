@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -76,8 +77,13 @@ final class SimulateBenchmark implements Callable<Integer> {
     @Option(names = "--seeds", description = "How many seeds to run.")
     int seeds = 1;
 
-    @Option(names = "--until-violation", description = "Stop after the first seed that breaks a promise.")
-    boolean untilViolation;
+    @Option(
+            names = "--until-violation",
+            arity = "0..1",
+            fallbackValue = ".",
+            description = "Stop after the first seed that breaks a promise, or one whose name and evidence begin with this pattern.")
+    @Nullable
+    Pattern untilViolation;
 
     @Option(names = "--verbose", description = "Print the scenario, the faults and the nodes' logs.")
     boolean verbose;
@@ -88,12 +94,15 @@ final class SimulateBenchmark implements Callable<Integer> {
         List<Outcome> outcomes = new ArrayList<>();
         int largest = 0;
         int violations = 0;
-        for (long next = seed; next < seed + seeds && !(untilViolation && violations > 0); next++) {
+        for (long next = seed; next < seed + seeds; next++) {
             Scenario scenario = scenario(next);
             Outcome outcome = run(scenario);
             outcomes.add(outcome);
             largest = Math.max(largest, scenario.nodes());
             violations += outcome.violations().size();
+            if (isSought(outcome)) {
+                break;
+            }
         }
         new Figures()
                 .put("nodes", largest)
@@ -113,6 +122,13 @@ final class SimulateBenchmark implements Callable<Integer> {
                 .put("trace", HexFormat.of().toHexDigits(sum(outcomes, Outcome::trace)))
                 .print();
         return violations == 0 ? 0 : 1;
+    }
+
+    private boolean isSought(Outcome outcome) {
+        Pattern sought = untilViolation;
+        return sought != null
+                && outcome.violations().entrySet().stream()
+                        .anyMatch(found -> sought.matcher(found.getKey() + ": " + found.getValue()).lookingAt());
     }
 
     private Scenario scenario(long number) {

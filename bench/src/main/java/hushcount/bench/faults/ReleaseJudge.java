@@ -14,7 +14,6 @@ import hushcount.bench.faults.History.Order;
 import hushcount.bench.faults.History.Row;
 import hushcount.bench.faults.History.Selection;
 import hushcount.bench.faults.Rules.Kind;
-import hushcount.privacy.KnownKeys;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +45,7 @@ final class ReleaseJudge {
     private final Expected doubtful;
     private final Findings findings;
     private final NavigableMap<Integer, Map<Integer, Row>> releases = new TreeMap<>();
+    private final PossiblyKnownKeys known;
 
     ReleaseJudge(History history, Rules rules, Keys keys, VerdictJudge verdicts, Findings findings) {
         this.history = history;
@@ -55,6 +55,10 @@ final class ReleaseJudge {
         this.certain = verdicts.certain;
         this.doubtful = verdicts.doubtful;
         this.findings = findings;
+        known = new PossiblyKnownKeys(
+                keys,
+                releases,
+                (key, minute) -> mostCount(key, minute) >= rules.kinds().get(keys.kindOf(key)).floor());
     }
 
     void judge() {
@@ -116,11 +120,8 @@ final class ReleaseJudge {
         boolean opensDay = row.minute() % DAY_MINUTES == 0;
         Row before = opensDay ? null : find(row.minute() - 1, row.key());
         boolean newlyListed = row.listed() && (opensDay || (before != null && !before.listed()));
-        boolean mayBeKnown = rules.knownKeys()
-                && (!newlyListed
-                        || (KnownKeys.nextTest(row.minute()) == row.minute() && row.count() >= 2 * row.stddev()));
-        if (!mayBeKnown
-                && ((row.listed() && most < kind.floor()) || (newlyListed && row.count() < kind.leastThreshold()))) {
+        boolean small = (row.listed() && most < kind.floor()) || (newlyListed && row.count() < kind.leastThreshold());
+        if (small && !(rules.knownKeys() && known.mayExplain(row, newlyListed))) {
             findings.add(P5_BUDGET, "listed though too small: " + describe(row));
         }
         if (!row.listed() && least >= kind.floor() && (shown ? row.count() : least - noise) >= kind.mostThreshold()) {

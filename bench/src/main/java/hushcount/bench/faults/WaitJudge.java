@@ -13,7 +13,7 @@ import java.time.Duration;
 final class WaitJudge {
     private static final Duration RETRY_AFTER = Duration.ofSeconds(8);
 
-    /** Covers a silence that is too short for the probes to notice, and the resent packets after it. */
+    /** For the Java client, whose deadline is a least time too. A node has none. */
     private static final Duration SLACK = Duration.ofSeconds(2);
 
     /** The requests over HTTP that a running node held for nearly its limit or more, and the longest that any was held. */
@@ -33,7 +33,7 @@ final class WaitJudge {
                 findings.add(DOCUMENTED_ANSWERS, "RETRY before the deadline: " + describe(exchange, wait));
             }
             if (history.ranThrough(exchange.via(), span)) {
-                if (wait.compareTo(limit.plus(SLACK)) > 0) {
+                if (wait.compareTo(byClient ? limit.plus(SLACK) : limit) > 0) {
                     findings.add(RETRY_IN_TIME, "no verdict and no retry: " + describe(exchange, wait));
                 }
                 if (!byClient) {

@@ -36,7 +36,7 @@ class WatchedNodeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 13, false", "5, 17, true", "25, 37, false", "35, 47, false"})
+    @CsvSource({"5, 13, false", "5, 14, true", "5, 17, true", "25, 37, false", "35, 47, false"})
     void aRunningNodeMustSayRetryInTime(int from, int to, boolean missed) {
         send(NODE, seconds(from, to), RETRY);
 
