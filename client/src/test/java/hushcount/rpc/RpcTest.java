@@ -82,17 +82,56 @@ class RpcTest {
     }
 
     @Test
-    void aHeldCallDelaysNoOtherAndSurvivesTheirTimeOuts() throws InterruptedException {
+    void aHeldCallDelaysNoOtherAndSurvivesTheirTimeOuts() {
         CompletableFuture<byte[]> longPoll = connection.call(HOLD, HELLO, LONG);
         assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
 
         assertThat(failureOf(connection.call(HOLD, HELLO, Duration.ofMillis(1100)))
                         .kind())
                 .isEqualTo(Kind.TIMEOUT);
-        Thread.sleep(3500); // past the time-out of the ping that followed
         held.complete(HELLO);
 
         assertThat(longPoll.join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void aServerAnswersAPingWhileItHoldsACall() throws IOException {
+        try (Socket socket = greeted()) {
+            write(socket, new Frame(Frame.REQUEST, HOLD, 1, HELLO));
+            write(socket, Frame.of(Frame.PING, 0, ""));
+
+            assertThat(nextHeader(socket).type).isEqualTo(Frame.PONG);
+        }
+    }
+
+    /** A second ping comes only once the first one's time is over. */
+    @Test
+    void aHeldCallOutlivesAPingThatIsAnswered() throws IOException {
+        try (ServerSocket slow = Loopback.bind(address -> new ServerSocket(address.getPort(), 1, address.getAddress()));
+                RpcConnection peer = new RpcConnection(Loopback.address(slow.getLocalPort()), null)) {
+            CompletableFuture<byte[]> longPoll = peer.call(HOLD, HELLO, LONG);
+            try (Socket socket = slow.accept()) {
+                write(socket, Frame.of(Frame.WELCOME, nextFrame(socket).method, 0, ""));
+                int id = nextFrame(socket).id;
+                timeOutUntilDone(peer, longPoll);
+                for (int pings = 0; pings < 2; ) {
+                    if (nextFrame(socket).type == Frame.PING) {
+                        write(socket, Frame.of(Frame.PONG, 0, ""));
+                        pings++;
+                    }
+                }
+                write(socket, new Frame(Frame.ANSWER, 0, id, HELLO));
+
+                assertThat(longPoll.join()).isEqualTo(HELLO);
+            }
+        }
+    }
+
+    private static void timeOutUntilDone(RpcConnection peer, CompletableFuture<byte[]> other) {
+        if (!other.isDone()) {
+            var _ = peer.call(HOLD, HELLO, Duration.ofMillis(1100))
+                    .whenCompleteAsync((_, _) -> timeOutUntilDone(peer, other));
+        }
     }
 
     @Test
@@ -232,6 +271,12 @@ class RpcTest {
     private static void write(Socket socket, Frame frame) throws IOException {
         socket.getOutputStream().write(frame.buffers()[0].array());
         socket.getOutputStream().write(frame.payload.toByteArray());
+    }
+
+    private static Frame.Header nextFrame(Socket socket) throws IOException {
+        Frame.Header header = nextHeader(socket);
+        socket.getInputStream().skipNBytes(header.length);
+        return header;
     }
 
     private static Frame.Header nextHeader(Socket socket) throws IOException {

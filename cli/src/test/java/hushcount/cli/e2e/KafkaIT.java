@@ -13,6 +13,10 @@ import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.api.Api;
+import java.net.http.HttpClient;
+import java.net.URI;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -125,13 +129,16 @@ class KafkaIT {
         assertThat(committed()).isZero();
 
         LocalNode node = cluster.nodes().getFirst();
-        try (Cli.Run first = start(SEND)) {
+        int port = FreePorts.find(1);
+        try (Cli.Run first = start(SEND + " --metrics 127.0.0.1:" + port)) {
             first.await(() -> committed() == PLAYS_IN_A_HALF + 2);
+            // The connector checks the token with the node, and then remembers it.
+            assertThat(metric(port, "unanswered_records")).isZero();
             node.pause();
             try {
                 produce(PLAYS_IN_A_HALF, PARTITIONS);
-                // Long enough to read the new records and to commit twice.
-                Thread.sleep(ofMillis(2500));
+                first.await(() -> metric(port, "unanswered_records") >= PLAYS_IN_A_HALF);
+                awaitTwoTurnsToCommit(first, port);
                 assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
                 // Each partition starts with a late play, whose refusal now cannot be stored. So none may be committed.
                 broker.signal("STOP");
@@ -243,14 +250,16 @@ class KafkaIT {
                                     && holder.assignment().size() == PARTITIONS))
                     .isTrue();
             holder.commitSync(Map.of(first, new OffsetAndMetadata(1)));
-            run = start("send --topic held --group two --until-end --refused-topic refused --json", "newer");
+            int port = FreePorts.find(1);
+            run = start(
+                    "send --topic held --group two --until-end --refused-topic refused --json --metrics 127.0.0.1:" + port, "newer");
             run.await(() -> join(admin.describeConsumerGroups(List.of("two")).all())
                             .get("two")
                             .members()
                             .size()
                     == 2);
-            // Long enough to find that it was given nothing.
-            Thread.sleep(ofMillis(1500));
+            // By then it has found that it was given nothing.
+            awaitTwoTurnsToCommit(run, port);
         }
         JsonNode totals = Json.MAPPER.readTree(run.finish().exits(1));
         assertThat(totals.get("invalid").asInt()).isEqualTo(1);
@@ -387,6 +396,28 @@ class KafkaIT {
             for (int listener = firstListener; listener < firstListener + PLAYS_IN_A_HALF; listener++) {
                 var _ = producer.send(new ProducerRecord<>("plays", "u" + listener, play(listener, START)));
             }
+        }
+    }
+
+    /** The connector commits between two polls, once a second. */
+    private void awaitTwoTurnsToCommit(Cli.Run run, int port) {
+        for (int turn = 0; turn < 2; turn++) {
+            double before = metric(port, "last_poll_timestamp_seconds");
+            run.await(() -> metric(port, "last_poll_timestamp_seconds") > before + 1.25);
+        }
+    }
+
+    private double metric(int port, String name) {
+        String start = "hushcount_send_" + name + " ";
+        try (HttpClient http = Api.httpClient(null)) {
+            return new Api(http, List.of(URI.create("http://127.0.0.1:" + port)), cluster.token(Role.MONITOR))
+                    .get("/metrics")
+                    .text()
+                    .lines()
+                    .filter(line -> line.startsWith(start))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(start.length())))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 

@@ -9,11 +9,11 @@ import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
+import hushcount.server.raft.LogsOnDisk;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,7 @@ class LostLedgerIT {
     }
 
     @Test
-    void survivorsOfTwoDeadNodesGoOnWithTheirIdsAndCaps() throws InterruptedException {
+    void survivorsOfTwoDeadNodesGoOnWithTheirIdsAndCaps() {
         List<Play> counted = drill.playMinute();
         assertThatThrownBy(() -> declareLost(1, "n3")).hasMessageContaining("has a leader");
         awaitEveryCopy();
@@ -142,8 +143,15 @@ class LostLedgerIT {
     }
 
     /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
-    private void awaitEveryCopy() throws InterruptedException {
-        Thread.sleep(Duration.ofSeconds(2));
+    private void awaitEveryCopy() {
+        Map<String, Long> furthest = lastIndexes().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+        drill.await(
+                "every copy's log",
+                () -> lastIndexes().allMatch(copy -> copy.getValue() >= furthest.getOrDefault(copy.getKey(), 0L)));
+    }
+
+    private Stream<Map.Entry<String, Long>> lastIndexes() {
+        return drill.running().stream().flatMap(node -> LogsOnDisk.lastIndexes(node.directory().data()).entrySet().stream());
     }
 
     /** Moves the clock, and waits until only the shards with two emptied copies are stuck. */
