@@ -16,10 +16,9 @@ enum Defect {
     /** It joins, and then its disk is so slow that no copy arrives. */
     STUCK_NEWCOMER;
 
-    /** Returns the node that has it. */
-    SimulatedNode begin(Stage stage) throws InterruptedException {
+    /** Strikes the first of these nodes, or a new one, and returns it. */
+    SimulatedNode begin(Stage stage, List<SimulatedNode> nodes) throws InterruptedException {
         World world = stage.world();
-        List<SimulatedNode> nodes = stage.shuffled();
         SimulatedNode victim = nodes.getFirst();
         switch (this) {
             case HUNG_DISK -> victim.disk.condition = Disk.Condition.HANGS;

@@ -15,7 +15,10 @@ record Ordeal(Defect defect, Beside beside) {
         NOTHING,
         MIDNIGHT,
         MOVE,
-        RESTART
+        /** After a release, by when every group has met the defect. */
+        RESTART,
+        /** The defect begins while the other node is down. */
+        RESTART_UNDER_WAY
     }
 
     static final List<Ordeal> ALL = Stream.of(Defect.values())
@@ -40,22 +43,28 @@ record Ordeal(Defect defect, Beside beside) {
             cluster.awaitMove();
         }
         world.note("ORDEAL " + this);
-        SimulatedNode victim = defect.begin(stage);
+        List<SimulatedNode> nodes = stage.shuffled();
+        SimulatedNode restarting = nodes.get(world.random.nextInt(1, nodes.size()));
+        if (beside == Beside.RESTART_UNDER_WAY) {
+            restarting.stop();
+        }
+        SimulatedNode victim = defect.begin(stage, nodes);
         CompletableFuture<Void> over = new CompletableFuture<>();
         var _ = world.fork(() -> watchAdvice(stage, over));
         if (beside == Beside.MIDNIGHT) {
             int today = Minutes.day(Minutes.of(world.scenario.start().toEpochMilli()));
             stage.time().reach(Minutes.startMillis(Minutes.firstOf(today + 1)));
         }
-        if (beside == Beside.RESTART) {
-            world.sleepUpTo(LENGTH);
-            SimulatedNode other = world.pick(
-                    stage.all().stream().filter(node -> !node.equals(victim)).toList());
-            world.note("RESTART of " + other.id());
-            other.stop();
-            other.start();
+        if (beside == Beside.RESTART_UNDER_WAY) {
+            world.sleep(Duration.ofSeconds(3));
+            restarting.start();
         }
         awaitService(stage);
+        if (beside == Beside.RESTART) {
+            world.note("RESTART of " + restarting.id());
+            restarting.stop();
+            restarting.start();
+        }
         world.sleep(LENGTH);
         awaitService(stage);
         world.note("The defect is mended");

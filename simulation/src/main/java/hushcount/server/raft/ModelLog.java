@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -139,6 +140,10 @@ final class ModelLog {
                 synced = through;
             }
         });
+    }
+
+    boolean diskHangs(Duration longest) {
+        return file.hangs(longest);
     }
 
     SnapshotLabel labelAt(long index) {

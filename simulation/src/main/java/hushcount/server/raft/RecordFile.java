@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ final class RecordFile {
     private boolean startsOver;
     private CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Void> nextSync;
+    private @Nullable Long writingSinceNanos;
 
     RecordFile(Environment env, ReplicaFiles replica) {
         this.env = env;
@@ -76,7 +78,12 @@ final class RecordFile {
         return lastSync;
     }
 
+    boolean hangs(Duration longest) {
+        return writingSinceNanos != null && env.nanoTime() - writingSinceNanos > longest.toNanos();
+    }
+
     private void write() {
+        writingSinceNanos = env.nanoTime();
         byte[] bytes = unwritten.toByteArray();
         boolean replaces = startsOver;
         Path target = replaces ? path.resolveSibling("log.tmp") : path;
@@ -96,6 +103,8 @@ final class RecordFile {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            writingSinceNanos = null;
         }
     }
 }

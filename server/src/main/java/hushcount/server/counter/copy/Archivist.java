@@ -109,6 +109,11 @@ public final class Archivist {
             store.installArchive(draft, number);
         } catch (DamageException | InternalError e) {
             store.noteDamage(number, e);
+        } catch (IllegalStateException unmapped) {
+            // A copy that moves away or is loaded afresh does not wait for this.
+            if (day.equals(store.live(number))) {
+                throw unmapped;
+            }
         } finally {
             Files.deleteIfExists(draft);
         }
