@@ -15,6 +15,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.api.Api;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.URI;
 import java.io.ByteArrayOutputStream;
@@ -418,6 +419,8 @@ class KafkaIT {
                     .mapToDouble(line -> Double.parseDouble(line.substring(start.length())))
                     .findFirst()
                     .orElseThrow();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
