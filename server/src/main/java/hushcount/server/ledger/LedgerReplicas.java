@@ -104,13 +104,16 @@ final class LedgerReplicas {
         followedShards = view.topology().ledgers().stream().map(LedgerShard::id).collect(Collectors.toSet());
     }
 
-    /** Whether a shard that begins from nothing, as after an abandoned day, has appeared while this node was running. */
+    /**
+     * Whether a shard has appeared while this node was running. It begins from nothing, as after an abandoned day, or is a
+     * child whose order to split was in none of this node's views. A child's seed may be here already.
+     */
     private boolean isNewHere(View view, LedgerShard shard) throws IOException {
         return followedVersion != NO_VERSION
                 && !followedShards.contains(shard.id())
-                && mayStartEmpty(view, shard)
                 && shard.placement().members().contains(self)
-                && !raft.storedGroups().contains((long) shard.id());
+                && (followedShards.contains(shard.parent())
+                        || (mayStartEmpty(view, shard) && !raft.storedGroups().contains((long) shard.id())));
     }
 
     private static boolean mayStartEmpty(View view, LedgerShard shard) {

@@ -285,6 +285,30 @@ class LedgerServiceTest {
     }
 
     @Test
+    void aNodeThatRanBeforeAChildWasListedNeedsNoSilentMemberToStartIt() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            ledgers.send(1, new Event(1, 1, T0, "x"));
+            until(() -> ledgers.copy("a", 1).isPresent());
+            ledgers.stop("b");
+            ledgers.stop("c");
+            List<HashRange> halves = HashRange.ALL.split(2);
+            Placement three = Placement.on(THREE);
+
+            ledgers.place(
+                    new LedgerShard(1, halves.getFirst(), three, 0, 0, null),
+                    new LedgerShard(2, halves.getLast(), three, 1, 0, null));
+            ledgers.start("b");
+
+            until(() -> troubleOf(ledgers, "b", 2).contains("waiting to hear from c"));
+            until(() -> troubleOf(ledgers, "a", 2).contains("waiting for its first state"));
+        }
+    }
+
+    private static String troubleOf(BareLedgers ledgers, String node, int shard) {
+        return ledgers.copy(node, shard).map(copy -> copy.trouble()).orElse("");
+    }
+
+    @Test
     void capsIdsAndTheChainSurviveASplitAMoveAndARescue() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             List<HashRange> halves = HashRange.ALL.split(2);
