@@ -285,7 +285,7 @@ class LedgerServiceTest {
     }
 
     @Test
-    void aNodeThatRanBeforeAChildWasListedNeedsNoSilentMemberToStartIt() throws IOException {
+    void onlyANodeThatRanBeforeAChildWasListedKnowsThatItHasNoPastInIt() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
             until(() -> ledgers.copy("a", 1).isPresent());
@@ -299,13 +299,14 @@ class LedgerServiceTest {
                     new LedgerShard(2, halves.getLast(), three, 1, 0, null));
             ledgers.start("b");
 
-            until(() -> troubleOf(ledgers, "b", 2).contains("waiting to hear from c"));
-            until(() -> troubleOf(ledgers, "a", 2).contains("waiting for its first state"));
+            until(() -> Stream.of("a", "b")
+                    .allMatch(node -> ledgers.copy(node, 2)
+                            .map(copy -> copy.trouble())
+                            .filter("waiting to hear from c"::equals)
+                            .isPresent()));
+            assertThat(ledgers.directoryOf("a").resolve("raft/2")).isDirectoryContaining("glob:**/intact-*");
+            assertThat(ledgers.directoryOf("b").resolve("raft/2")).isDirectoryNotContaining("glob:**/intact-*");
         }
-    }
-
-    private static String troubleOf(BareLedgers ledgers, String node, int shard) {
-        return ledgers.copy(node, shard).map(copy -> copy.trouble()).orElse("");
     }
 
     @Test
