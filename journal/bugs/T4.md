@@ -8,7 +8,9 @@
 `PreferredKeysIT`, `SelfSetCapsIT` and `CommandsIT` use it, with their margins unchanged and the first seed that was tried. Three unit tests' helpers have fixed secrets. `FullDiskIT` and `ExactCountsIT` wait for conditions where they
 slept, and `PreferredKeysIT` publishes the release that its plan needs before the plan is due.
 
-**Still open.** `LostLedgerIT` sleeps 2 s for a third copy, which no interface shows to have caught up. `RpcTest` sleeps past a real time-out. `KafkaIT` and `FullDiskIT` sleep to show that something does not happen,
+`LostLedgerIT` reads the nodes' logs until every copy has the entries. `KafkaIT` follows the connector's metrics through two turns to commit. `RpcTest` waits for a second ping, which comes only once the first is judged.
+
+**Still open.** `FullDiskIT` and two cases of `RpcTest` sleep to show that something does not happen, or to send slowly,
 which can miss a bug on a slow machine but cannot fail there. The tests that allow real noise six or seven deviations fail less than once in a million runs, and are unchanged.
 
 **Test.** `FixedSecretsIT`.
