@@ -16,7 +16,7 @@ enum Fault {
     POWER_LOSS,
     /** All nodes do, at one instant. */
     BLACKOUT,
-    /** Every write to one disk waits for some seconds. Later that node loses power. */
+    /** Every write to one disk waits until the cluster has published without it. Later that node loses power. */
     HUNG_DISK,
     EMPTY_DISK,
     OLD_DISK,

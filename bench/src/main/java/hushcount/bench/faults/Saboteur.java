@@ -165,10 +165,7 @@ final class Saboteur {
                 sleep(random.nextInt(OUTAGE_MILLIS));
                 others.getFirst().stop();
                 others.getFirst().start();
-                int minute = trial.time.openMinute();
-                trial.expect(
-                        "a release without the dead node",
-                        () -> trial.time.now().published() >= minute);
+                expectARelease("without the dead node");
             }
             case LONE_NODE_LOSES_DISK -> {
                 killAtOnce(others);
@@ -206,7 +203,10 @@ final class Saboteur {
             }
             if (afterHanging) {
                 trial.say("hanging the disk of " + victims.getFirst().id());
-                volumes.values().iterator().next().hang(Duration.ofMillis(2 * OUTAGE_MILLIS));
+                volumes.values().iterator().next().hang(() -> {
+                    sleep(2 * OUTAGE_MILLIS);
+                    expectARelease("beside the hung disk");
+                });
             }
             sleep(OUTAGE_MILLIS + random.nextInt(OUTAGE_MILLIS));
             killAtOnce(victims);
@@ -309,6 +309,11 @@ final class Saboteur {
     private static void killAtOnce(List<LocalNode> nodes) {
         nodes.forEach(node -> node.process().destroyForcibly());
         nodes.forEach(LocalNode::kill);
+    }
+
+    private void expectARelease(String circumstance) {
+        int minute = trial.time.openMinute();
+        trial.expect("a release " + circumstance, () -> trial.time.now().published() >= minute);
     }
 
     private void startStopped() {

@@ -63,12 +63,12 @@ final class Volume {
         }
     }
 
-    /** Holds up every write for this long. */
-    void hang(Duration time) throws IOException {
+    /** Holds up every write while that runs. */
+    void hang(Runnable meanwhile) throws IOException {
         requireMounted();
         Disks.run("fsfreeze", "--freeze", folder);
         try {
-            Deadline.sleep(time);
+            meanwhile.run();
         } finally {
             Disks.run("fsfreeze", "--unfreeze", folder);
         }
