@@ -25,6 +25,8 @@ final class Judge {
 
     static Ruling judge(History history, Rules rules, Keys keys) {
         Findings findings = new Findings();
+        // First, since they say why, and the events that they leave unanswered would crowd them out of the examples.
+        history.stalls.forEach(stall -> findings.add(RECOVERY, stall));
         VerdictJudge verdicts = new VerdictJudge(rules, keys, findings);
         Fate.byUser(history.exchanges).forEach(verdicts::judgeListener);
         verdicts.judgeFilters();
@@ -36,7 +38,6 @@ final class Judge {
         }
         history.brokenFeeds.forEach(how -> findings.add(P3_WHOLE_AND_IN_ORDER, how));
         history.malformed.forEach(answer -> findings.add(DOCUMENTED_ANSWERS, answer));
-        history.stalls.forEach(stall -> findings.add(RECOVERY, stall));
         if (history.plans.size() > 1) {
             findings.add(P5_BUDGET, "one day has several sets of parameters: " + history.plans);
         }
