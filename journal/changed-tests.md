@@ -14,9 +14,9 @@ No time limit or margin was loosened, no seed was swapped for another, and no te
 | `Saboteur`, `Volume` | Data moves to and from the volumes one node at a time. | As strict: power still fails on all victims at once, and they restart on those disks. | L16 |
 | The simulation's `Producers` | Without cells it asks any node for the route. | Changed after a seed failed, and easier, but the old model was wrong: the real client already did this. | H27 |
 | `PlannerTest` | The dead nodes are those leaving, not all the members. | As strict on keeping them; further members are now allowed, as the fix requires. | L11 |
-| `CapPlannerTest`, `KnownKeysPlannerTest` | A plan gives up from 23:50, not from 23:00. The slow catch-up runs on the real clock, and must end in 10 s, not 300. | Not yet checked. The old tests demanded the bug. | N11, H17 |
-| `SavepointsTest`, `FailingNodeTest`, `RetentionTest`, `ControllerLeaderTest` | Releases take two steps, so two copies save before the others stand still. L25's case moved to `SavedReleaseTest`. | Not yet checked. | L25 |
-| The simulation's `TWO_COPIES_LOST` | It strikes once every copy's log has the released minutes. | Not yet checked. Changed after seed 46 failed: its survivor had been cut off until just before, lacked a release, and was rightly refused. Later events can still be lost. | L25 |
+| `CapPlannerTest`, `KnownKeysPlannerTest` | A plan gives up from 23:50, not from 23:00. The slow catch-up runs on the real clock, and must end in 10 s, not 300. | As strict; see [the second reading](#the-second-reading). | N11, H17 |
+| `SavepointsTest`, `FailingNodeTest`, `RetentionTest`, `ControllerLeaderTest` | Releases take two steps, so two copies save before the others stand still. L25's case moved to `SavedReleaseTest`. | As strict. | L25 |
+| The simulation's `TWO_COPIES_LOST` | It strikes once every copy's log has the released minutes. | **Narrower.** Changed after seed 46 failed: its survivor had been cut off until just before, lacked a release, and was rightly refused. Later events can still be lost. | L25 |
 | `ControllerLeaderTest` | One copy beside a silent node is a hold, not a failed start. | As strict: nothing may be published meanwhile. | Not as a test's change |
 | `WitnessTest` | Witnesses are founded first; one that does not vouch now records minutes. | As strict: nothing vouches that did not. | Not as a test's change |
 | `counter/Expect` | Demands the rows of keys that were hidden earlier. | Stricter. | A5 |
@@ -31,7 +31,7 @@ No time limit or margin was loosened, no seed was swapped for another, and no te
 | `StoredFormatsIT` | None. | Format 3 was not yet pinned. | |
 
 The rest follow renamed methods or the format's number, or only add checks.
-| `LargeCapsTest` | Ids no longer expire, so the test that expected a retimed resend to count now expects a duplicate. Level memory is asked only of cap rule 2; rule 3 is held to what `plan` allows. | **Weaker** on memory, which is the cost of the fix. Not yet checked by another. | A7 |
+| `LargeCapsTest` | Ids no longer expire, so the test that expected a retimed resend to count now expects a duplicate. Level memory is asked only of cap rule 2; rule 3 is held to what `plan` allows. | **Weaker** on memory, which is the cost of the fix. | A7 |
 | The fault checker, `Fate` | Allows `late` for an acknowledged event only once its whole day is past, under large caps too. | Stricter. | A7 |
 
 ## Scripts that showed bugs
@@ -61,7 +61,7 @@ The rest follow renamed methods or the format's number, or only add checks.
 
 ## Changed with the fixes for overload
 
-These await a second reader.
+[The second reading](#the-second-reading) covers these.
 
 | Test | Change |
 |---|---|
@@ -72,7 +72,7 @@ These await a second reader.
 
 ## Changed with version 3 of the estimator
 
-The model that made these changes lists them. They are not yet checked by another.
+The model that made these changes lists them. [The second reading](#the-second-reading) covers some.
 
 | Test | Change |
 |---|---|
@@ -100,3 +100,32 @@ The model that made these changes lists them. They are not yet checked by anothe
 |---|---|---|
 | `WritingOffTest`, another survivor | No longer demands a refusal once the first survivor is dead. A new case demands it until that one's lease is out. | That refusal was H35. `SurvivorCheckTest` now refuses a node without a copy. |
 | `CopiedFoldersTest` | Demanded that a late request halts again under another leader. Now demands that it does not, and that a later copy does. | That halt was H36. |
+
+## The second reading
+
+A model that had not written the changes read these, and ran only seed 46.
+
+| Test | Verdict |
+|---|---|
+| `TWO_COPIES_LOST` | The old test was wrong, and the system right: it demanded that `declare-lost` take any survivor, and the manual promises a refusal for one that lacks a release. But the new one is **narrower**. It waits for every applied entry, not only the seals, so the simulation no longer meets that refusal or a survivor that is seconds behind. `LostLedgerIT` has the refusal. The failure could not be repeated: with the old disaster, seed 46 passes at `4bfdef62`, so its cause rests on the author's account. |
+| `CapPlannerTest`, `KnownKeysPlannerTest` | As strict. The old ones demanded giving up an hour early. The same 10 s hold from 23:50, and a day that has begun is held to less. |
+| `SavepointsTest`, `FailingNodeTest`, `RetentionTest`, `ControllerLeaderTest` | As strict. Their old states can no longer arise, and `SavedReleaseTest` asks more than the case that it replaces. |
+| `LargeCapsTest` | **Weaker** on level memory, as listed, and stricter on ids and surges. |
+| The simulation's reads, `TotalLossIT`, `WithholdingIT`, `WitnessTest`, `CopiedFolderTest`, `RowRulesTest`, `Fate` | As strict or stricter. |
+| `SnapshotReserveTest`, `HeldRequestTest` | As strict: the same assertion and limit, and one more. |
+| `CellPlannerTest`, `PlannerTest` | As strict for the cell sizes that they name. The default size is now tested at 256 and 1,000 nodes only. |
+| `EstimatorTest`, `EstimatesIT` | Tighter margins, but **weaker** where an estimate may now be null: a number was demanded there. That follows the product. |
+| `HeavyDayTest` | **Weaker:** the plan escapes the 20% by saying that it cannot tell. The range must hold the truth, which is new. |
+| `EstimateStabilityTest`, `OfflineIT` | Stricter, and the same margin under an easier setting. |
+
+Not read: `NewDiskIT`, `FoundingTest`, `SlowVoteTest`, `AdviceTest`, `CommandsIT`, `StagedCounters`, the dashboard's files, `UpIT`, `WideReadTest`, `WritingOffTest` and `CopiedFoldersTest`.
+
+## Changed with the lasting faults
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| The simulation's model of Raft | Answers the gate's plain question without its disk, and says when that hangs, as the product does. Changed after ordeals had stalled ([T1](bugs/T1.md)). |
+| `OrdealsTest`, which is new | Its restart came at a random moment, and one seed met H37. It now comes after a release, or before the defect. Two of the latter's six defects are the known bug. |
+| `RpcTest` | The sleep past a ping's time-out became two cases: a real server answers a ping, and a held call outlives one that a scripted server answers. |

@@ -17,7 +17,7 @@
 The first runs also stalled on a restart beside a hung disk. There the model of Raft was wrong: its answer to the gate waited for the disk, and it never called itself stuck. It now answers as the product does.
 The restart first came at a random moment, and once met H37. That case now has seeds of its own.
 
-**Not done.** The fault checker has no disk that fails writes or reads, no dropped calls and no stuck newcomer, and its hung disk and cut link last only seconds.
+**Not done.** The fault checker has no disk that fails writes or reads, no dropped calls and no stuck newcomer, and its cut link lasts only seconds. Its hung disk now lasts until a release has come.
 
 ## A node half idle at 100 nodes
 

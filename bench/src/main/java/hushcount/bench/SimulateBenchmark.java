@@ -81,7 +81,8 @@ final class SimulateBenchmark implements Callable<Integer> {
             names = "--until-violation",
             arity = "0..1",
             fallbackValue = ".",
-            description = "Stop after the first seed that breaks a promise, or one whose name and evidence begin with this pattern.")
+            description =
+                    "Stop after the first seed that breaks a promise, or one whose name and evidence begin with this pattern.")
     @Nullable
     Pattern untilViolation;
 
@@ -128,7 +129,8 @@ final class SimulateBenchmark implements Callable<Integer> {
         Pattern sought = untilViolation;
         return sought != null
                 && outcome.violations().entrySet().stream()
-                        .anyMatch(found -> sought.matcher(found.getKey() + ": " + found.getValue()).lookingAt());
+                        .anyMatch(found -> sought.matcher(found.getKey() + ": " + found.getValue())
+                                .lookingAt());
     }
 
     private Scenario scenario(long number) {

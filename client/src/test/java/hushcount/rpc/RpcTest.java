@@ -107,7 +107,8 @@ class RpcTest {
     /** A second ping comes only once the first one's time is over. */
     @Test
     void aHeldCallOutlivesAPingThatIsAnswered() throws IOException {
-        try (ServerSocket slow = Loopback.bind(address -> new ServerSocket(address.getPort(), 1, address.getAddress()));
+        try (ServerSocket slow =
+                        Loopback.bind(address -> new ServerSocket(address.getPort(), 1, address.getAddress()));
                 RpcConnection peer = new RpcConnection(Loopback.address(slow.getLocalPort()), null)) {
             CompletableFuture<byte[]> longPoll = peer.call(HOLD, HELLO, LONG);
             try (Socket socket = slow.accept()) {

@@ -19,8 +19,7 @@ class OrdealsTest {
             .toList();
 
     static LongStream seeds() {
-        return LongStream.range(0, 3L * Ordeal.ALL.size())
-                .filter(seed -> !OPEN.contains(Ordeal.of(seed)));
+        return LongStream.range(0, 3L * Ordeal.ALL.size()).filter(seed -> !OPEN.contains(Ordeal.of(seed)));
     }
 
     @ParameterizedTest(name = "seed {0}")

@@ -82,8 +82,10 @@ final class PossiblyKnownKeys {
         int minute = day * DAY_MINUTES + Activity.MINUTE;
         var fromThenOn = releases.subMap(minute, (day + 1) * DAY_MINUTES).values();
         return IntStream.range(0, keys.count())
-                .filter(key -> mayReachFloor.test(key, minute) || thresholdsOf(day).containsKey(key))
-                .filter(key -> fromThenOn.stream().map(rows -> rows.get(key)).allMatch(row -> row == null || row.listed()))
+                .filter(key ->
+                        mayReachFloor.test(key, minute) || thresholdsOf(day).containsKey(key))
+                .filter(key ->
+                        fromThenOn.stream().map(rows -> rows.get(key)).allMatch(row -> row == null || row.listed()))
                 .boxed()
                 .toList();
     }

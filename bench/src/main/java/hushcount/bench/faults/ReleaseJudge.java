@@ -58,7 +58,8 @@ final class ReleaseJudge {
         known = new PossiblyKnownKeys(
                 keys,
                 releases,
-                (key, minute) -> mostCount(key, minute) >= rules.kinds().get(keys.kindOf(key)).floor());
+                (key, minute) -> mostCount(key, minute)
+                        >= rules.kinds().get(keys.kindOf(key)).floor());
     }
 
     void judge() {

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,7 +12,6 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /** An ext4 file system in a file, put in the place of a folder, that can hang and lose power. It takes root. */
 final class Volume {

@@ -6,6 +6,8 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import hushcount.cli.api.Api;
+import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
@@ -13,15 +15,13 @@ import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
-import hushcount.cli.local.FreePorts;
-import hushcount.cli.api.Api;
-import java.io.UncheckedIOException;
-import java.net.http.HttpClient;
-import java.net.URI;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -253,7 +253,9 @@ class KafkaIT {
             holder.commitSync(Map.of(first, new OffsetAndMetadata(1)));
             int port = FreePorts.find(1);
             run = start(
-                    "send --topic held --group two --until-end --refused-topic refused --json --metrics 127.0.0.1:" + port, "newer");
+                    "send --topic held --group two --until-end --refused-topic refused --json --metrics 127.0.0.1:"
+                            + port,
+                    "newer");
             run.await(() -> join(admin.describeConsumerGroups(List.of("two")).all())
                             .get("two")
                             .members()

@@ -144,14 +144,16 @@ class LostLedgerIT {
 
     /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
     private void awaitEveryCopy() {
-        Map<String, Long> furthest = lastIndexes().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+        Map<String, Long> furthest =
+                lastIndexes().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
         drill.await(
                 "every copy's log",
                 () -> lastIndexes().allMatch(copy -> copy.getValue() >= furthest.getOrDefault(copy.getKey(), 0L)));
     }
 
     private Stream<Map.Entry<String, Long>> lastIndexes() {
-        return drill.running().stream().flatMap(node -> LogsOnDisk.lastIndexes(node.directory().data()).entrySet().stream());
+        return drill.running().stream()
+                .flatMap(node -> LogsOnDisk.lastIndexes(node.directory().data()).entrySet().stream());
     }
 
     /** Moves the clock, and waits until only the shards with two emptied copies are stuck. */

@@ -98,7 +98,8 @@ class LastingFaultTest {
             }
             case HUNG_DISK -> {
                 // Every sync of the log first passes through this lock.
-                synchronized (((RatisReplica) group.node(victim).replica()).files().log()) {
+                synchronized (
+                        ((RatisReplica) group.node(victim).replica()).files().log()) {
                     meanwhile.run();
                 }
             }

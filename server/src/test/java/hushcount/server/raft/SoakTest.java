@@ -155,7 +155,8 @@ class SoakTest {
     /** The dead member keeps its place, and has heard nothing of the newcomer when it returns. */
     private static void moveBeside(TestGroup group, String dead, String leaving, String joining) {
         System.out.printf("%tT group %d: %s gives way to %s%n", System.currentTimeMillis(), group.id, leaving, joining);
-        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining)).toList();
+        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining))
+                .toList();
         group.start(joining);
         group.steer(target, target.stream().filter(node -> !node.equals(dead)).toList());
         group.announce(target.toArray(String[]::new));
