@@ -243,6 +243,15 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "give-up-days",
+            header = "Tell readers that the days which a rollback lost will not come back.",
+            description = "Until then their minutes give 503, since a backup may hold them. Restore every backup first.")
+    void giveUpDays() throws IOException {
+        request(new AdminRequest.GiveUpDays());
+        System.out.println("Readers are now told that the minutes which were not restored have no release.");
+    }
+
+    @Command(
             name = "abandon-day",
             header = "End a day whose releases are withheld, so that the next can start.",
             description = "A last resort: the day gets no more releases and takes no more events. What it has"

@@ -96,13 +96,16 @@ class WithholdingIT {
         assertThatThrownBy(() -> upload(backups, "2026-03-05.plan", "2026-03-05.plan"))
                 .hasMessageContaining("halted");
         drill.abandonToday();
-        assertThat(drill.readStatus(START)).isEqualTo(404);
+        assertThat(drill.readStatus(START)).isEqualTo(503);
+        assertThat(drill.run("status").ok()).contains("admin restore", "admin give-up-days");
         assertThatThrownBy(() -> upload(backups, "2026-03-05.plan", "2026-03-06.plan"))
                 .hasMessageContaining("renamed");
         drill.run("admin", "restore", backups).ok();
         drill.assertUnchanged(START, MIDNIGHT);
         assertThat(drill.readStatus(START.minus(ofMinutes(1)))).isEqualTo(404);
-        assertThat(drill.readStatus(lost)).isEqualTo(404);
+        assertThat(drill.readStatus(lost)).isEqualTo(503);
+        drill.run("admin", "give-up-days").ok();
+        drill.await("the lost minute to be given up", () -> drill.readStatus(lost) == 404);
         drill.playMinute();
     }
 

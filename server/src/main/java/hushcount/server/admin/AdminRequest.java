@@ -15,6 +15,7 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
+    @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
@@ -38,6 +39,9 @@ public sealed interface AdminRequest {
 
     /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
     record GiveUp(String node) implements AdminRequest {}
+
+    /** The operator's word that no backup will bring back more of what a rollback has lost. */
+    record GiveUpDays() implements AdminRequest {}
 
     /** The ids that can never be used again. */
     record ListRemovedNodes() implements AdminRequest {}

@@ -10,6 +10,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
@@ -53,6 +54,7 @@ record Administration(
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
             case AdminRequest.GiveUp(String node) -> giveUp(node);
+            case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.DeclareMoved() -> declareMoved();
             case AdminRequest.Claim _ -> claim();
@@ -194,6 +196,16 @@ record Administration(
             throw new Refusal(409, "Only a node that is down and being drained can be given up.");
         }
         return new Decision(state.with(old.withRemoved(plus(old.removed(), node))), "give-up " + node, answer);
+    }
+
+    private Decision giveUpDays() {
+        if (state.progress().halted()) {
+            throw new Refusal(409, "The cluster is halted. Abandon the day and restore what you can first.");
+        }
+        Map<String, Boolean> answer = Map.of("given_up", true);
+        return state.schedule().lost().equals(LostDays.NONE)
+                ? unchanged(answer)
+                : new Decision(state.with(state.schedule().with(LostDays.NONE)), "give-up-days", answer);
     }
 
     private Decision declareLost(int id, String survivor) {

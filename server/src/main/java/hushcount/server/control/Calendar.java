@@ -188,6 +188,7 @@ final class Calendar {
                 days.days(),
                 days.expired(),
                 days.unrecordedDays(),
+                days.lost(),
                 days.catalogue());
         return Optional.of(new ControllerState(
                 new View(version, topology, schedule, progress), state.policy(), state.audit(), state.savepoints()));
@@ -231,9 +232,10 @@ final class Calendar {
         List<LedgerShard> ledgers = Placements.ledgers(state.topology().roster(), usable, firstId);
         Topology old = state.topology();
         Progress progress = state.progress();
-        Schedule days = state.schedule();
-        return closeThrough(
-                        state.with(days.withPast(days.expired(), state.view().unrecordedDaysThrough(day))), day)
+        Schedule days = state.schedule()
+                .withPast(state.schedule().expired(), state.view().unrecordedDaysThrough(day))
+                .with(state.view().lostBefore(day));
+        return closeThrough(state.with(days), day)
                 .with(new Topology(
                         old.version() + 1,
                         old.roster(),

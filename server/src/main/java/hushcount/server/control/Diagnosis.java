@@ -184,6 +184,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return Stream.of(
                         incompatibleCallers(),
                         lostDays(),
+                        daysInDoubt(),
                         unknownDays(),
                         leaderless(),
                         homeless(),
@@ -200,6 +201,12 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .flatMap(report -> report.incompatibleCallers().stream())
                 .distinct()
                 .map(Status::refusalOf);
+    }
+
+    private Stream<String> daysInDoubt() {
+        return state.schedule().lost().newestInDoubt(state.view()).stream()
+                .map(day -> "minutes up to " + Minutes.formatDay(day)
+                        + " may have been lost in a rollback, and give 503; run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
     }
 
     private Stream<String> lostDays() {

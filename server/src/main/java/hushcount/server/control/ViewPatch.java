@@ -176,6 +176,7 @@ record ViewPatch(
                 changed,
                 now.expired(),
                 now.unrecordedDays(),
+                now.lost(),
                 now.catalogue());
     }
 
@@ -192,6 +193,7 @@ record ViewPatch(
                 stored,
                 changes.expired(),
                 changes.unrecordedDays(),
+                changes.lost(),
                 changes.catalogue());
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param expired what the days that were deleted or lost have spent, which neither gives back
  * @param unrecordedDays in order, those that a lost history may have published under plans that are lost with it; none in
  *     stored format 1
+ * @param lost none in stored formats 1 and 2
  * @param catalogue null until one is stored
  */
 public record Schedule(
@@ -25,32 +26,38 @@ public record Schedule(
         List<Day> days,
         List<Spending> expired,
         List<Integer> unrecordedDays,
+        LostDays lost,
         @Nullable StoredCatalogue catalogue) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
     public Schedule {
         unrecordedDays = Objects.requireNonNullElse(unrecordedDays, List.of());
+        lost = Objects.requireNonNullElse(lost, LostDays.NONE);
     }
 
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), null);
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null);
     }
 
     /** The next version, with other days. */
     public Schedule withDays(int first, List<Day> changed) {
-        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays, catalogue);
+        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays, lost, catalogue);
     }
 
     /** The next version, with another account of the past. */
     public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
         List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, catalogue);
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue);
     }
 
     public Schedule with(StoredCatalogue stored) {
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, stored);
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, stored);
+    }
+
+    public Schedule with(LostDays changed) {
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, changed, catalogue);
     }
 
     /** The same version, in which every day knows its counter shards and its first minute. */
@@ -61,7 +68,7 @@ public record Schedule(
         List<Day> complete = days.stream()
                 .map(day -> day.orWith(topology.counters().size(), startOf(day.number(), topology.origin())))
                 .toList();
-        return new Schedule(version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, catalogue);
+        return new Schedule(version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, lost, catalogue);
     }
 
     /** A restore moves {@code firstMinute} back, and an abandonment moves the origin on, so either may be the one to know. */
@@ -84,13 +91,13 @@ public record Schedule(
     }
 
     public Schedule retainingFrom(int day) {
-        return new Schedule(version + 1, firstMinute, day, days, expired, unrecordedDays, catalogue);
+        return new Schedule(version + 1, firstMinute, day, days, expired, unrecordedDays, lost, catalogue);
     }
 
     public Schedule withoutDaysBefore(int end) {
         List<Day> kept = days.stream().filter(day -> day.number() >= end).toList();
         return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, kept, expiredBefore(end), unrecordedDays, catalogue);
+                version + 1, firstMinute, firstRetainedDay, kept, expiredBefore(end), unrecordedDays, lost, catalogue);
     }
 
     /** What {@code expired} becomes when the days before one are deleted. */

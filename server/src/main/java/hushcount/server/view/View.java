@@ -58,10 +58,22 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         return progress.holds(Progress.Hold.UNBEGUN) ? 0 : schedule.firstMinute();
     }
 
-    /** The operator has until counting resumes to restore what a rollback lost. The day that was open is in no backup. */
     private boolean mayBeRestored(int day) {
-        int lastOpen = Minutes.day(progress.nextMinute()) - (progress.halted() ? 0 : 1);
-        return progress.holds(Progress.Hold.UNBEGUN) || (progress.lostTheLatest() && day < lastOpen);
+        boolean haltedAfter = progress.halted() && progress.lostTheLatest() && day < Minutes.day(progress.nextMinute());
+        return progress.holds(Progress.Hold.UNBEGUN) || haltedAfter || schedule.lost().contains(day);
+    }
+
+    /** What is in doubt once the halt ends with the abandonment of a day. That day was open, so it is in no backup. */
+    public LostDays lostBefore(int abandonedDay) {
+        if (!progress.rolledBack() && !progress.copied()) {
+            return schedule.lost();
+        }
+        return schedule.lost().and(LostDays.between(wasEmptied() ? 0 : Minutes.day(progress.nextMinute()), abandonedDay));
+    }
+
+    /** Emptied disks have lost the open day's plan too, and do not know when they began. */
+    private boolean wasEmptied() {
+        return schedule.firstMinute() == 0 && progress.published() == null;
     }
 
     /** The schedule's unrecorded days, and those up to this one that the history which a halt has cut off may have run. */
@@ -70,12 +82,10 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         if (!progress.rolledBack() && !progress.copied()) {
             return onRecord;
         }
-        // Emptied disks have lost the open day's plan too, and do not know when they began.
-        boolean emptied = schedule.firstMinute() == 0 && progress.published() == null;
         Set<Integer> restored = SpentBudget.of(schedule.expired()).byDay().keySet();
         return IntStream.concat(
                 onRecord,
-                IntStream.rangeClosed(Minutes.day(progress.nextMinute()) + (emptied ? 0 : 1), lastDay)
+                IntStream.rangeClosed(Minutes.day(progress.nextMinute()) + (wasEmptied() ? 0 : 1), lastDay)
                         .filter(day -> !restored.contains(day)));
     }
 

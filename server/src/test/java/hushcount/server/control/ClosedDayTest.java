@@ -16,6 +16,7 @@ import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.Collections;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -97,7 +98,7 @@ class ClosedDayTest {
     }
 
     @Test
-    void lostMinutesThatABackupMayHoldAreNotGivenUpBeforeCountingResumes() {
+    void lostMinutesThatABackupMayHoldAreGivenUpOnlyAtTheOperatorsWord() {
         publishThrough(LAST_OF_DAY - 10);
         ControllerState old = cluster.state;
         ClosedDay backup = backUp(DAY);
@@ -111,22 +112,69 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
         assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.UNKNOWN);
         publishThrough(Minutes.firstOf(DAY + 3));
+        assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.UNKNOWN);
+        cluster.order(new AdminRequest.GiveUpDays());
         assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.ABANDONED);
     }
 
     @Test
-    @KnownBug(ids = "A20", shownBy = "a minute that a late restore brings back")
-    void aMinuteThatWasCalledAbandonedStaysSo() {
+    void aLateRestoreContradictsNoAnswer() {
         publishThrough(LAST_OF_DAY - 10);
         ControllerState old = cluster.state;
         ClosedDay backup = backUp(DAY);
         cluster.state = Calendar.noticeRollback(old, now, 0).orElseThrow();
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.GiveUpDays())).hasMessageContaining("halted");
         abandon();
         publishThrough(Minutes.firstOf(DAY + 2));
-        View.Standing before = standing(LAST_OF_DAY);
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
+        assertThat(newestInDoubt()).contains(DAY);
         restore(backup);
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
-        assertThat(before).as("a minute that a late restore brings back").isNotEqualTo(Unreadable.ABANDONED);
+        assertThat(newestInDoubt()).isEmpty();
+    }
+
+    @Test
+    void aSecondRollbackKeepsTheFirstOnesDaysInDoubt() {
+        publishThrough(LAST_OF_DAY - 10);
+        for (int day : new int[] {DAY + 1, DAY + 3}) {
+            now = Minutes.firstOf(day);
+            cluster.state = Calendar.noticeRollback(cluster.state, now, 0).orElseThrow();
+            abandon();
+            publishThrough(Minutes.firstOf(day + 1));
+        }
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
+        assertThat(standing(Minutes.lastOf(DAY + 2))).isEqualTo(Unreadable.UNKNOWN);
+    }
+
+    @Test
+    void emptiedDisksMayHaveLostAnyEarlierDay() {
+        ClosedDay first = backUp(DAY);
+        ClosedDay second = backUp(DAY + 1);
+        recreateAt(Minutes.firstOf(DAY + 2) + 5, Settings.DEFAULT);
+        cluster.state = Calendar.noticeRollback(cluster.state, now - 1, 0).orElseThrow();
+        abandon();
+        publishThrough(Minutes.firstOf(DAY + 3));
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
+        restore(first);
+        assertThat(newestInDoubt()).contains(DAY + 1);
+        restore(second);
+        assertThat(newestInDoubt()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(ids = "A20", shownBy = "a day before the oldest that was restored")
+    void aDayThatWasSaidToLieBeforeTheClusterStaysSo() {
+        ClosedDay first = backUp(DAY);
+        ClosedDay second = backUp(DAY + 1);
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        restore(second);
+        View.Standing before = standing(LAST_OF_DAY);
+        restore(first);
+        assertThat(before).as("a day before the oldest that was restored").isNotEqualTo(Unreadable.NEVER);
+    }
+
+    private Optional<Integer> newestInDoubt() {
+        return cluster.state.schedule().lost().newestInDoubt(cluster.state.view());
     }
 
     private void assertBeginsAt(int minute) {

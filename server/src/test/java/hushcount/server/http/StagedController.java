@@ -13,6 +13,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -108,6 +109,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                                 .toList(),
                         new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay),
                         unrecordedDays,
+                        LostDays.NONE,
                         catalogue),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
