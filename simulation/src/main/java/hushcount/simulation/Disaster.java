@@ -49,6 +49,7 @@ public enum Disaster {
             stage.world().await(Cluster.PATIENCE, () -> stage.publications().nextMinute() > first + 1);
             stage.interrupt(nodes, node -> node.replaceData(images.get(nodes.indexOf(node))));
             abandon(stage, stage.publications().nextMinute());
+            giveUpLostDays(stage.cluster());
         }
     },
     /** Every data directory is emptied, and the closed days come back from a backup. */
@@ -59,6 +60,7 @@ public enum Disaster {
             stage.interrupt(stage.all(), node -> node.replaceData(null));
             abandon(stage, stage.publications().nextMinute());
             backup.restore(stage.cluster());
+            giveUpLostDays(stage.cluster());
         }
     },
     /** Most of the controller's nodes lose its log. */
@@ -75,6 +77,7 @@ public enum Disaster {
             holders.getFirst().declareControllerLost();
             stage.interrupt(holders, _ -> {});
             abandon(stage, stage.publications().nextMinute());
+            giveUpLostDays(stage.cluster());
         }
     };
 
@@ -111,6 +114,13 @@ public enum Disaster {
         return shard.placement().members().stream()
                 .flatMap(node ->
                         cluster.named(node).ask(api -> api.services().ledger.replicaStatus(shard.id())).stream());
+    }
+
+    private static void giveUpLostDays(Cluster cluster) throws InterruptedException {
+        View view = cluster.freshView();
+        if (view.schedule().lost().newestInDoubt(view).isPresent()) {
+            cluster.order(new AdminRequest.GiveUpDays());
+        }
     }
 
     private static void abandon(Stage stage, int firstLost) throws InterruptedException {

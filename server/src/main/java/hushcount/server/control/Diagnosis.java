@@ -205,8 +205,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private Stream<String> daysInDoubt() {
         return state.schedule().lost().newestInDoubt(state.view()).stream()
-                .map(day -> "minutes up to " + Minutes.formatDay(day)
-                        + " may have been lost in a rollback, and give 503; run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
+                .map(
+                        day -> "minutes up to " + Minutes.formatDay(day)
+                                + " may have been lost in a rollback, and give 503; run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
     }
 
     private Stream<String> lostDays() {

@@ -57,7 +57,8 @@ public record Schedule(
     }
 
     public Schedule with(LostDays changed) {
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, changed, catalogue);
+        return new Schedule(
+                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, changed, catalogue);
     }
 
     /** The same version, in which every day knows its counter shards and its first minute. */

@@ -60,7 +60,9 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     private boolean mayBeRestored(int day) {
         boolean haltedAfter = progress.halted() && progress.lostTheLatest() && day < Minutes.day(progress.nextMinute());
-        return progress.holds(Progress.Hold.UNBEGUN) || haltedAfter || schedule.lost().contains(day);
+        return progress.holds(Progress.Hold.UNBEGUN)
+                || haltedAfter
+                || schedule.lost().contains(day);
     }
 
     /** What is in doubt once the halt ends with the abandonment of a day. That day was open, so it is in no backup. */
@@ -68,7 +70,8 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         if (!progress.rolledBack() && !progress.copied()) {
             return schedule.lost();
         }
-        return schedule.lost().and(LostDays.between(wasEmptied() ? 0 : Minutes.day(progress.nextMinute()), abandonedDay));
+        return schedule.lost()
+                .and(LostDays.between(wasEmptied() ? 0 : Minutes.day(progress.nextMinute()), abandonedDay));
     }
 
     /** Emptied disks have lost the open day's plan too, and do not know when they began. */
