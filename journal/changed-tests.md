@@ -129,3 +129,10 @@ These await a second reader.
 | The simulation's model of Raft | Answers the gate's plain question without its disk, and says when that hangs, as the product does. Changed after ordeals had stalled ([T1](bugs/T1.md)). |
 | `OrdealsTest`, which is new | Its restart came at a random moment, and one seed met H37. It now comes after a release, or before the defect. Two of the latter's six defects are the known bug. |
 | `RpcTest` | The sleep past a ping's time-out became two cases: a real server answers a ping, and a held call outlives one that a scripted server answers. |
+
+## Days in doubt after a rollback
+
+| Test | Change | Why |
+|---|---|---|
+| `ClosedDayTest`, `WithholdingIT` with emptied disks | A lost minute of an earlier day gives 503, and 404 only after `give-up-days`. It gave 404 once counting had resumed. | A later restore contradicted that 404 (A20). |
+| The simulation's `Disaster` | The operator runs `give-up-days` if days are still in doubt after the restore. | That is a step of the runbook. Without it `status` rightly keeps a problem, as in seed 155. |
