@@ -9,6 +9,9 @@ Storing the catalogue again dropped its artists.
 
 **Fix.** `Naming` decides it for each figure, from the days that this figure covers. A series is read in stretches. The catalogue drops only columns that the main key has.
 
+**What is left.** A model that tried to break this, and had not written it, showed that a row's count and its change are named alike. So with a period that reaches back before the rollup, the count is the tracks' sum too.
+`group_by` album of a rollup's key gives 400, and so do the rollup's own risers across its first midnight.
+
 **Cost.** A series steps where the rollup begins, since the rollup has caps of its own. Its `keys` shows that.
 
 **Test.** `ChangedKeysTest.anArtistHasOneCountForAMinuteWhereverASeriesBegins`.

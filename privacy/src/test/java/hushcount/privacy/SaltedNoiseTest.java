@@ -4,11 +4,13 @@ import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.fixtures.KnownBug;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,15 @@ class SaltedNoiseTest {
     @Test
     void minutesThatWereSealedWithAnEarlierOneKeepItsSalt() {
         assertThat(Salts.of(0, new long[] {7, 0, 7, 0, 0, 7}).end(1)).isEqualTo(MINUTES);
+    }
+
+    @Test
+    @KnownBug(ids = "R29", shownBy = "the Gaussians of one value")
+    void aValueTakesLittleMoreWorkOnADayOfManySalts() {
+        AtomicInteger gaussians = new AtomicInteger();
+        TreeNoise.Source counting = (_, _) -> Math.signum((double) gaussians.incrementAndGet());
+        new SaltedNoise(SHARES).derive(counting, salts(1, MINUTES), MINUTES - 1, MINUTES - 1, new double[MINUTES]);
+        assertThat(gaussians.get()).as("the Gaussians of one value").isLessThan(10 * Tree.LEVELS);
     }
 
     @Test

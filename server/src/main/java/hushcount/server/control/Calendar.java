@@ -227,8 +227,9 @@ final class Calendar {
     /** Ends every open day up to the given one where it stands, and starts empty ledgers at the midnight after it. */
     static ControllerState abandon(ControllerState state, int day, List<NodeAddress> usable) {
         int minute = Minutes.firstOf(day + 1);
-        // Ids from a history that was rolled back must not come again.
-        int firstId = Math.max(state.policy().nextLedgerId(), (day + 1) * 10_000);
+        // Ids from a history that was rolled back must not come again, even if it abandoned the same day.
+        int rollbacks = (int) (state.version() >>> Integer.SIZE);
+        int firstId = Math.max(state.policy().nextLedgerId(), (day + 1) * 10_000 + rollbacks % 10 * 1000);
         List<LedgerShard> ledgers = Placements.ledgers(state.topology().roster(), usable, firstId);
         Topology old = state.topology();
         Progress progress = state.progress();

@@ -177,6 +177,28 @@ class CalendarTest {
     }
 
     @Test
+    void twoHistoriesThatAbandonOneDayShareNoLedger() {
+        ControllerState first =
+                Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 10, 0).orElseThrow();
+        ControllerState second = Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 10, first.version())
+                .orElseThrow();
+
+        assertThat(ledgersAfterAbandoning(second)).doesNotContainAnyElementsOf(ledgersAfterAbandoning(first));
+    }
+
+    private static List<Integer> ledgersAfterAbandoning(ControllerState state) {
+        return Calendar.abandon(
+                        state,
+                        Minutes.day(FIRST_MINUTE),
+                        state.topology().roster().nodes())
+                .topology()
+                .ledgers()
+                .stream()
+                .map(LedgerShard::id)
+                .toList();
+    }
+
+    @Test
     void onlyTodayAndOnlyAWithheldDayCanBeAbandoned() {
         cluster.plan();
         long now = PaperCluster.START.toEpochMilli();

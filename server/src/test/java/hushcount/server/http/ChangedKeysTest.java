@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
@@ -111,6 +112,17 @@ class ChangedKeysTest extends WithStagedNode {
         assertThat(node.get("/v1/series?from=2026-03-05&per=1w&" + ada).status())
                 .isEqualTo(200);
         assertThat(groupsOf("{'track':'hit','region':'US'}")).containsExactly("Ada");
+    }
+
+    @Test
+    @KnownBug(ids = "A26", shownBy = "the count beside a change across the rollup's first midnight")
+    void andWhateverPeriodIsAskedFor() throws Exception {
+        plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("artist", "region"), 0.2))));
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\n");
+
+        assertThat(node.get("/v1/counts?since=330m&artist=Ada&region=US").json().required("count"))
+                .as("the count beside a change across the rollup's first midnight")
+                .isEqualTo(node.get("/v1/counts?artist=Ada&region=US").json().required("count"));
     }
 
     @Test
