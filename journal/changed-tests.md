@@ -136,3 +136,18 @@ These await a second reader.
 |---|---|---|
 | `ClosedDayTest`, `WithholdingIT` with emptied disks | A lost minute of an earlier day gives 503, and 404 only after `give-up-days`. It gave 404 once counting had resumed. | A later restore contradicted that 404 (A20). |
 | The simulation's `Disaster` | The operator runs `give-up-days` if days are still in doubt after the restore. | That is a step of the runbook. Without it `status` rightly keeps a problem, as in seed 155. |
+
+## Another reading of the estimates' tests
+
+A model that tried to break the fix of A14 and A15, and had not written it, read these tests. It did not run them.
+
+| Test | Verdict |
+|---|---|
+| `EstimateStabilityTest`, `AdviceTest`, `CommandsIT`, the spike, `EstimatesIT`, `StagedCounters`, `History`, `FirstEstimatorTest` | As strict or stricter. `EstimatesIT` follows the new rule. |
+| `HeavyDayTest` | **Weaker.** For its own case, `plan` says in all five columns that it cannot tell. So the 20% margin almost surely never runs, and the lower end is 0. The rule allows "cannot tell", but nothing holds a heavy day that can. |
+| `EstimatorTest` | **Weaker for version 3.** The guards against needless flags run only under version 2. The test of a small audience moved its two flagged cases there too, which its entry does not say. The tighter morning bound is skipped whenever the estimate is null. |
+| `EstimateErrorsTest`, which is new | `assertHold` divides by all readings, not by those shown. If under a tenth is shown, all of them may miss their interval. Only steady totals have a floor on what is shown. It had no sum. |
+| `OfflineIT`, two of the dashboard's files | Their workload changed, as their entries say. Estimates at the default budget are no longer tested there. Acceptable. |
+
+`assertHold` was then tried with its limits taken from the readings that are shown, and three of its seven cases failed: 2,016 events with 1,000 or 4,000 listeners, and 400 events with 15,000.
+The first failures, in no order, were one total outside its interval where none was allowed, five totals far off where one was, and one hour far off where none was. It still divides by all readings.

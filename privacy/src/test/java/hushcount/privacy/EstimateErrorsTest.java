@@ -117,6 +117,43 @@ class EstimateErrorsTest {
         assertCloseOrFlagged(botDay(1, 5000).looped().at(LAST));
     }
 
+    @Test
+    @KnownBug(ids = "A25", shownBy = UNFLAGGED)
+    void unplayedKeysDoNotBringBackAGuess() {
+        for (int draw = FIRST_DRAW; draw < FIRST_DRAW + DRAWS; draw++) {
+            SimulatedDay day = new SimulatedDay(CALIBRATION, 2016, 90_000, SAMPLE, draw, 0, 0);
+            Track night = day.playedOnly(0, 1, 0.002);
+            List<Track> unplayed = day.unplayed(100);
+            minutes().filter(minute -> night.at(minute).estimate().withheld()).forEach(minute -> {
+                Reading alone = night.at(minute);
+                Estimate sum = unplayed.stream()
+                        .map(key -> key.at(minute).estimate())
+                        .reduce(alone.estimate(), Estimate::plus);
+                if (!sum.withheld()) {
+                    assertThat(sum.value() - 3 * Math.sqrt(sum.variance()))
+                            .as("%s: %d for %d at %d", UNFLAGGED, sum.value(), alone.raw(), minute)
+                            .isLessThanOrEqualTo(2.0 * (double) alone.raw());
+                }
+            });
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "A29", shownBy = UNFLAGGED)
+    void aHitThatOrdinaryListenersRepeatStaysInItsInterval() {
+        List<Reading> hits = IntStream.range(FIRST_DRAW, FIRST_DRAW + DRAWS)
+                .mapToObj(draw -> new SimulatedDay(CALIBRATION, 50, 30_000, SAMPLE, draw, 0, 0, 0.09)
+                        .looped()
+                        .at(LAST))
+                .toList();
+        assertThat(hits.stream()
+                        .filter(hit -> !hit.estimate().withheld()
+                                && hit.raw() > hit.estimate().high())
+                        .count())
+                .as(UNFLAGGED)
+                .isLessThanOrEqualTo(DRAWS / 10);
+    }
+
     private static SimulatedDay botDay(int botsIn4000, int loops) {
         return new SimulatedDay(CALIBRATION, 92, 2e6, 4000, FIRST_DRAW, botsIn4000, loops);
     }

@@ -40,6 +40,19 @@ final class SimulatedDay {
      * @param bots so many more of the sample play one key in a loop
      */
     SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample, int draw, int bots, int loops) {
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, 0);
+    }
+
+    /** @param hitShare each listener gives about this share of its events to one key, the one that bots loop */
+    SimulatedDay(
+            Calibration calibration,
+            int meanEvents,
+            double listeners,
+            int sample,
+            int draw,
+            int bots,
+            int loops,
+            double hitShare) {
         List<byte[]> tallyKeys = Tallies.keys(calibration.parameters(), 0, List.of());
         Additions additions = new Additions();
         long[][] tallies = Arrays.copyOf(additions.tallies, tallyKeys.size());
@@ -51,11 +64,15 @@ final class SimulatedDay {
             long hash = random.nextLong();
             double gap =
                     MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
+            admission.keyStates[0] = 0;
+            var hitState = admission.keyStates[0];
             for (double time = random.nextDouble(gap); time < MINUTES; time += gap) {
                 int minute = (int) time;
-                admission.keyStates[0] = 0;
-                all[minute]++;
-                counted[minute] += additions.offer(admission, minute, random.nextLong(), hash);
+                boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
+                admission.keyStates[0] = hit ? hitState : 0;
+                (hit ? allLooped : all)[minute]++;
+                (hit ? countedLooped : counted)[minute] += additions.offer(admission, minute, random.nextLong(), hash);
+                hitState = hit ? admission.keyStates[0] : hitState;
             }
         }
         for (int bot = 0; bot < bots; bot++) {
@@ -109,8 +126,12 @@ final class SimulatedDay {
         private final long[] values;
 
         private Track(long[] raws, long[] exact) {
+            this(2, raws, exact);
+        }
+
+        private Track(int key, long[] raws, long[] exact) {
             this.raws = raws;
-            values = Fixtures.published(publisher, Fixtures.key(2), exact);
+            values = Fixtures.published(publisher, Fixtures.key(key), exact);
         }
 
         Reading at(int minute) {
@@ -138,6 +159,13 @@ final class SimulatedDay {
 
     Reading playedOnly(int fromHour, int toHour, double share, int minute) {
         return playedOnly(fromHour, toHour, share).at(minute);
+    }
+
+    /** Keys that nobody played, each with noise of its own. */
+    List<Track> unplayed(int keys) {
+        return IntStream.range(0, keys)
+                .mapToObj(key -> new Track(3 + key, new long[MINUTES], new long[MINUTES]))
+                .toList();
     }
 
     Track looped() {
