@@ -2,11 +2,14 @@ package hushcount.server.ledger.table;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.server.store.Scratch;
+import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -67,6 +70,23 @@ class IdArchiveTest {
     }
 
     @Test
+    @KnownBug(ids = "H42", shownBy = "a load without room for scratch files")
+    void aDumpLoadsWhileNoFileCanBeMade() throws IOException {
+        Path obstacle = Files.createFile(work.resolve("ids"));
+        try (Slots slots = slots(work);
+                Slots loaded = new Slots(LAYOUT, 1, new Scratch(obstacle))) {
+            add(slots.last(), 0);
+            assertThat(slots.tidy()).isTrue();
+            try (Dump dump = slots.dump(HashRange.ALL)) {
+                assertThatCode(() -> load(dump, loaded))
+                        .as("a load without room for scratch files")
+                        .doesNotThrowAnyException();
+            }
+            assertThat(loaded.last().archivedMinute(1, Scramble.of(0))).isEqualTo(1);
+        }
+    }
+
+    @Test
     @EnabledOnOs(OS.LINUX)
     void aDamagedFileGivesNoAnswerAndReachesNoSnapshot() throws IOException {
         try (Slots slots = slots(work)) {
@@ -118,6 +138,14 @@ class IdArchiveTest {
 
     private static void finish(Dump dump) {
         while (dump.step(new ByteWriter())) {}
+    }
+
+    private static void load(Dump dump, Slots into) {
+        for (boolean more = true; more; ) {
+            ByteWriter piece = new ByteWriter();
+            more = dump.step(piece);
+            Dump.load(new ByteReader(piece.toByteArray()), into);
+        }
     }
 
     private List<Path> openFiles() throws IOException {
