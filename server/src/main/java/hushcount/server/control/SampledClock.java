@@ -59,7 +59,10 @@ public final class SampledClock implements ClusterClock {
                 .mapToLong(sample -> countedLead(sample, kept))
                 .sorted()
                 .toArray()[last];
-        leaps.noteAgreed(lead);
+        if (showing(lead, group) >= majorityOf(nodes)) {
+            // The lower of two may be one slow clock's time, which must not become the time to keep.
+            leaps.noteAgreed(lead);
+        }
         return OptionalLong.of(own.atMillis() + lead);
     }
 
@@ -115,6 +118,12 @@ public final class SampledClock implements ClusterClock {
                 .filter(node -> !node.equals(peers.self()) && !samples.containsKey(node))
                 .anyMatch(
                         node -> steady - firstAskedAtMillis.getOrDefault(node, steady) < ClockSample.VALID.toMillis());
+    }
+
+    private static long showing(long lead, List<ClockSample> group) {
+        return group.stream()
+                .filter(sample -> Math.abs(sample.guardedLead() - lead) <= LeapGuard.LEAP_MILLIS)
+                .count();
     }
 
     private static long backers(long lead, List<ClockSample> group, ToLongFunction<ClockSample> leadOf) {

@@ -117,6 +117,30 @@ class ClockLeapTest {
         assertThat(machines.values()).noneMatch(machine -> machine.clock.allHaveReached(START, GROUP));
     }
 
+    @Test
+    void aSlowClockHoldsNobodyBackOnceARestartedNodeHasReturned() {
+        machines.get("c").errorMillis = -DAY;
+        letTimePass();
+        for (String node : List.of("a", "b")) {
+            machines.remove(node);
+            letTimePass();
+            machines.put(node, new Machine(node, 0));
+            letTimePass();
+            assertAllAgreeOn(0);
+        }
+    }
+
+    @Test
+    void aSlowClockHoldsNobodyBackOnceTheThirdNodeHasStartedLate() {
+        machines.clear();
+        machines.put("b", new Machine("b", 0));
+        machines.put("c", new Machine("c", -DAY));
+        letTimePass();
+        machines.put("a", new Machine("a", 0));
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
     /** Its nodes see exactly what those of {@link #aClockThatStartsSlowHoldsNobodyBack} do, a day later. */
     @Test
     @KnownBug(ids = "L28", shownBy = "the time on the node whose clock is right")

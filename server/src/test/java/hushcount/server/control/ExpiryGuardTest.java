@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.settings.Settings;
@@ -19,7 +20,7 @@ class ExpiryGuardTest implements ClusterClock {
             new Settings(Settings.DEFAULT.privacy(), Settings.DEFAULT.lateness(), Settings.DEFAULT.earliness(), 1);
 
     private final PaperCluster cluster = new PaperCluster(3, 0, ONE_DAY);
-    private final ExpiryGuard guard = new ExpiryGuard(this, 0);
+    private ExpiryGuard guard = new ExpiryGuard(this, 0);
     private long slowestMillis = Long.MAX_VALUE;
 
     @Test
@@ -48,6 +49,16 @@ class ExpiryGuardTest implements ClusterClock {
         assertThat(firstRetained()).isLessThanOrEqualTo(FIRST_DAY);
         assertThat(guard.catchUp(cluster.state, HOURS - 1)).isEmpty();
         assertThat(guard.catchUp(cluster.state, HOURS)).isPresent();
+    }
+
+    @Test
+    @KnownBug(ids = "L58", shownBy = "the first day kept by the next leader")
+    void aGapOfDaysBindsTheNextLeaderToo() {
+        guard.observe(Duration.ofDays(3).toMillis(), 0);
+        guard = new ExpiryGuard(this, 0);
+        guard.observe(Duration.ofDays(1).toMillis(), 0);
+        passMidnights(3);
+        assertThat(firstRetained()).as("the first day kept by the next leader").isLessThanOrEqualTo(FIRST_DAY);
     }
 
     @Test

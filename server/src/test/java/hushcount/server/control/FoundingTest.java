@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Genesis;
@@ -57,6 +58,16 @@ class FoundingTest {
         first.permit().spend();
         assertThat(List.of(first, from(original), from(copy)))
                 .allMatch(again -> again.create(NOW).progress().halted());
+    }
+
+    @Test
+    @KnownBug(ids = "N15", shownBy = "the hard-linked copy waits")
+    void aHardLinkedCopyWaitsAlthoughTheOriginalWasMovedAway() throws IOException {
+        Files.createLink(copy.foundingPermit(), original.foundingPermit());
+        Files.delete(original.foundingPermit());
+        assertThat(from(copy).create(NOW).progress().halted())
+                .as("the hard-linked copy waits")
+                .isTrue();
     }
 
     @Test
