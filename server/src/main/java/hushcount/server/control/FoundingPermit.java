@@ -25,24 +25,31 @@ public final class FoundingPermit {
     /** An original that lies unused for longer has probably been copied, and the copies have run. */
     private static final Duration LIFE = Duration.ofDays(7);
 
-    /** @param identity null if copies are good too */
-    private record Content(@Nullable FileIdentity identity) {}
+    /**
+     * @param identity null if copies are good too
+     * @param folder tells a copy made of hard links, which shares the file's identity
+     */
+    private record Content(
+            @Nullable FileIdentity identity, @Nullable FileIdentity folder) {}
 
+    private final Path folder;
     private final Path file;
     private volatile boolean valid;
 
     public FoundingPermit(NodeDirectory directory, Instant now) throws IOException {
+        folder = directory.root();
         file = directory.foundingPermit();
         valid = Files.exists(file) && holdsAt(now);
     }
 
     public static void issue(NodeDirectory directory) throws IOException {
-        IdentifiedFile.write(directory.foundingPermit(), FORMAT, identity -> Json.write(new Content(identity)));
+        FileIdentity folder = FileIdentity.of(directory.root());
+        IdentifiedFile.write(directory.foundingPermit(), FORMAT, identity -> Json.write(new Content(identity, folder)));
     }
 
     /** For test clusters, whose folders scripts hand out to other machines. */
     public static void issueForCopiesToo(NodeDirectory directory) throws IOException {
-        AtomicFile.write(directory.foundingPermit(), FORMAT, Json.write(new Content(null)));
+        AtomicFile.write(directory.foundingPermit(), FORMAT, Json.write(new Content(null, null)));
     }
 
     boolean isValid() {
@@ -60,10 +67,12 @@ public final class FoundingPermit {
 
     private boolean holdsAt(Instant now) throws IOException {
         try {
-            FileIdentity named =
-                    Json.read(AtomicFile.read(file, FORMAT), Content.class).identity();
+            Content content = Json.read(AtomicFile.read(file, FORMAT), Content.class);
+            FileIdentity named = content.identity();
             return named == null
-                    || (named.equals(FileIdentity.of(file)) && named.birth().isAfter(now.minus(LIFE)));
+                    || (named.equals(FileIdentity.of(file))
+                            && FileIdentity.of(folder).equals(content.folder())
+                            && named.birth().isAfter(now.minus(LIFE)));
         } catch (DamagedFileException e) {
             return false;
         }

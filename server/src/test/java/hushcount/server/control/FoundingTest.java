@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Genesis;
@@ -61,7 +60,6 @@ class FoundingTest {
     }
 
     @Test
-    @KnownBug(ids = "N15", shownBy = "the hard-linked copy waits")
     void aHardLinkedCopyWaitsAlthoughTheOriginalWasMovedAway() throws IOException {
         Files.createLink(copy.foundingPermit(), original.foundingPermit());
         Files.delete(original.foundingPermit());
