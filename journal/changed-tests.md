@@ -151,3 +151,14 @@ A model that tried to break the fix of A14 and A15, and had not written it, read
 
 `assertHold` was then tried with its limits taken from the readings that are shown, and three of its seven cases failed: 2,016 events with 1,000 or 4,000 listeners, and 400 events with 15,000.
 The first failures, in no order, were one total outside its interval where none was allowed, five totals far off where one was, and one hour far off where none was. It still divides by all readings.
+
+## Further changes
+
+| Test | Change | Checked |
+|---|---|---|
+| `ShippedNodesIT` | The first send's events must be counted or duplicates, where all had to be counted. On a busy machine one batch was sent twice. The release must still hold them all. | Not yet by another |
+| `WithholdingIT` | Reads the roster, where it searched its text, which now names removed nodes too. | Not yet by another |
+| `ListingTest` | The test of the cheap bound went with that bound. | Not yet by another |
+| `TotalLossIT` | Expects "admin begin" in the status, and no longer shows that a successor's backup does not displace the lost cluster's. | **Slightly looser**, by a model that had not written it |
+| `RosterOffersTest` | Forbids offers only from callers that may have been removed. | That model found it needed for H13 |
+| `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them |
