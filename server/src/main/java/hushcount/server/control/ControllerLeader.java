@@ -93,9 +93,9 @@ final class ControllerLeader {
             }
         }
         OptionalLong now = now();
-        expiry.observe(lagMillis(now), steadyMillis());
+        log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         if (log.commit(
-                Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next, steadyMillis())))) {
+                Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
             lastOnTimeMillis = steadyMillis();
             lastReleaseLagSeconds = Math.max(
                             0,

@@ -9,6 +9,7 @@ import java.util.Optional;
 /**
  * Puts off the expiry of days while the time is in doubt, since erasing cannot be undone. It is in doubt while one of the
  * controller's clocks is far behind, and for some hours after a gap of days, which clocks that are all ahead make too.
+ * What is left of those hours is in the log. Each leader counts it down by its monotonic clock, so no further leap shortens it.
  */
 final class ExpiryGuard {
     static final Duration LONG_GAP = Duration.ofDays(2);
@@ -16,27 +17,39 @@ final class ExpiryGuard {
     private static final Duration FAR_BEHIND = Duration.ofHours(1);
 
     private final ClusterClock clock;
-    private long calmSinceMillis;
-    private boolean sawGap;
+    private final long leadsSinceMillis;
+    private long countedUntilMillis;
 
     ExpiryGuard(ClusterClock clock, long steadyMillis) {
         this.clock = clock;
-        calmSinceMillis = steadyMillis;
+        leadsSinceMillis = steadyMillis;
+        countedUntilMillis = steadyMillis;
     }
 
-    /** @param lagMillis how far the releases are behind the clocks */
-    void observe(long lagMillis, long steadyMillis) {
+    /**
+     * Begins the wait, or counts it down.
+     *
+     * @param lagMillis how far the releases are behind the clocks
+     */
+    Optional<ControllerState> observe(ControllerState state, long lagMillis, long steadyMillis) {
+        int before = state.policy().expiryWaitMinutes();
+        long left;
         if (clock.flows() && lagMillis > LONG_GAP.toMillis()) {
-            sawGap = true;
-            calmSinceMillis = steadyMillis;
+            countedUntilMillis = steadyMillis;
+            left = AFTER_GAP.toMinutes();
+        } else {
+            long passed = Duration.ofMillis(steadyMillis - countedUntilMillis).toMinutes();
+            countedUntilMillis += Duration.ofMinutes(passed).toMillis();
+            left = Math.max(0, before - passed);
         }
+        return left == before ? Optional.empty() : Optional.of(state.with(state.policy().withExpiryWait((int) left)));
     }
 
     /** A publication, less the days that it would let expire by a doubtful time. */
-    ControllerState review(ControllerState before, ControllerState published, long steadyMillis) {
+    ControllerState review(ControllerState before, ControllerState published) {
         int retained = before.schedule().firstRetainedDay();
         return published.schedule().firstRetainedDay() == retained
-                        || ((!sawGap || isCalm(steadyMillis)) && allClocksShowTheDay(published))
+                        || (!waits(before) && allClocksShowTheDay(published))
                 ? published
                 : published.with(published.schedule().retainingFrom(retained));
     }
@@ -44,7 +57,9 @@ final class ExpiryGuard {
     /** Makes up for an expiry that this leader or an earlier one has put off. Today's orders wait for midnight. */
     Optional<ControllerState> catchUp(ControllerState state, long steadyMillis) {
         boolean due = clock.flows()
-                && isCalm(steadyMillis)
+                && !waits(state)
+                // After a restart, the one right clock may not have answered yet.
+                && steadyMillis - leadsSinceMillis >= AFTER_GAP.toMillis()
                 && !state.progress().halted()
                 && !Calendar.awaitsResumption(state)
                 && state.policy().settingsChanged().isBefore(midnightOf(state))
@@ -52,8 +67,8 @@ final class ExpiryGuard {
         return Optional.of(due ? Retention.expire(state) : state).filter(next -> next.version() != state.version());
     }
 
-    private boolean isCalm(long steadyMillis) {
-        return steadyMillis - calmSinceMillis >= AFTER_GAP.toMillis();
+    private static boolean waits(ControllerState state) {
+        return state.policy().expiryWaitMinutes() > 0;
     }
 
     private boolean allClocksShowTheDay(ControllerState state) {

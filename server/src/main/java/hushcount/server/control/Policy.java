@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
  * @param revokedTokens the latest, so that no backup brings them back
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
+ * @param expiryWaitMinutes how much longer no day may expire; see {@link ExpiryGuard}
  */
 record Policy(
         Settings settings,
@@ -27,7 +28,8 @@ record Policy(
         List<String> draining,
         List<String> removed,
         List<Token> revokedTokens,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int expiryWaitMinutes) {
     static final long NEVER = 0;
     private static final int MOST_REVOKED_TOKENS = 5000;
 
@@ -37,27 +39,31 @@ record Policy(
     }
 
     static Policy first(Settings settings, int nextLedgerId) {
-        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), NEVER);
+        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), NEVER, 0);
     }
 
     Policy with(Settings changed, Instant time) {
-        return new Policy(changed, time, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex);
+        return new Policy(changed, time, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withNextLedgerId(int id) {
-        return new Policy(settings, settingsChanged, id, draining, removed, revokedTokens, doubtAnsweredIndex);
+        return new Policy(settings, settingsChanged, id, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withDraining(List<String> nodes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, nodes, removed, revokedTokens, doubtAnsweredIndex);
+        return new Policy(settings, settingsChanged, nextLedgerId, nodes, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withRemoved(List<String> nodes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, nodes, revokedTokens, doubtAnsweredIndex);
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, nodes, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withDoubtAnsweredAt(long index) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, index);
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, index, expiryWaitMinutes);
+    }
+
+    Policy withExpiryWait(int minutes) {
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, minutes);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -81,6 +87,6 @@ record Policy(
 
     private Policy withRevokedTokens(Stream<Token> tokens) {
         return new Policy(
-                settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList(), doubtAnsweredIndex);
+                settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList(), doubtAnsweredIndex, expiryWaitMinutes);
     }
 }

@@ -2,7 +2,6 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.settings.Settings;
@@ -11,6 +10,7 @@ import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExpiryGuardTest implements ClusterClock {
@@ -44,27 +44,43 @@ class ExpiryGuardTest implements ClusterClock {
 
     @Test
     void aGapOfDaysLetsNothingExpireForHours() {
-        guard.observe(Duration.ofDays(3).toMillis(), 0);
+        observe(Duration.ofDays(3), 0);
         passMidnights(3);
         assertThat(firstRetained()).isLessThanOrEqualTo(FIRST_DAY);
+        observe(Duration.ZERO, HOURS - 1);
         assertThat(guard.catchUp(cluster.state, HOURS - 1)).isEmpty();
+        observe(Duration.ZERO, HOURS);
         assertThat(guard.catchUp(cluster.state, HOURS)).isPresent();
     }
 
     @Test
-    @KnownBug(ids = "L58", shownBy = "the first day kept by the next leader")
     void aGapOfDaysBindsTheNextLeaderToo() {
-        guard.observe(Duration.ofDays(3).toMillis(), 0);
+        observe(Duration.ofDays(3), 0);
         guard = new ExpiryGuard(this, 0);
-        guard.observe(Duration.ofDays(1).toMillis(), 0);
+        observe(Duration.ofDays(1), 0);
         passMidnights(3);
         assertThat(firstRetained()).as("the first day kept by the next leader").isLessThanOrEqualTo(FIRST_DAY);
     }
 
     @Test
-    void anOrderOfTodayWaitsForMidnight() {
-        guard.observe(Duration.ofDays(3).toMillis(), 0);
+    void leadersThatFollowEachOtherShareTheWait() {
+        observe(Duration.ofDays(3), 0);
+        observe(Duration.ZERO, HOURS / 2);
+        guard = new ExpiryGuard(this, 7 * HOURS);
+        observe(Duration.ZERO, 7 * HOURS + HOURS / 2 - 1);
         passMidnights(3);
+        assertThat(firstRetained()).isLessThanOrEqualTo(FIRST_DAY);
+
+        observe(Duration.ZERO, 7 * HOURS + HOURS / 2);
+        passMidnight(4);
+        assertThat(firstRetained()).isEqualTo(FIRST_DAY + 3);
+    }
+
+    @Test
+    void anOrderOfTodayWaitsForMidnight() {
+        observe(Duration.ofDays(3), 0);
+        passMidnights(3);
+        observe(Duration.ZERO, HOURS);
         cluster.order(
                 new AdminRequest.ApplyConfig(ONE_DAY),
                 Minutes.startMillis(cluster.state.progress().nextMinute()),
@@ -76,14 +92,20 @@ class ExpiryGuardTest implements ClusterClock {
         return cluster.state.schedule().firstRetainedDay();
     }
 
+    private void observe(Duration lag, long steadyMillis) {
+        guard.observe(cluster.state, lag.toMillis(), steadyMillis).ifPresent(cluster::commit);
+    }
+
     private void passMidnights(int count) {
-        for (int day = 1; day <= count; day++) {
-            int midnight = Minutes.firstOf(FIRST_DAY + day);
-            cluster.freeze(Minutes.startMillis(midnight));
-            ControllerState before = cluster.state;
-            ControllerState published = Retention.expire(before.with(new Progress(null, midnight, midnight - 1, 0, 0)));
-            cluster.commit(guard.review(before, published, 0));
-        }
+        IntStream.rangeClosed(1, count).forEach(this::passMidnight);
+    }
+
+    private void passMidnight(int day) {
+        int midnight = Minutes.firstOf(FIRST_DAY + day);
+        cluster.freeze(Minutes.startMillis(midnight));
+        ControllerState before = cluster.state;
+        ControllerState published = Retention.expire(before.with(new Progress(null, midnight, midnight - 1, 0, 0)));
+        cluster.commit(guard.review(before, published));
     }
 
     @Override
