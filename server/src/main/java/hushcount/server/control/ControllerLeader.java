@@ -94,8 +94,7 @@ final class ControllerLeader {
         }
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
-        if (log.commit(
-                Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
+        if (log.commit(Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
             lastOnTimeMillis = steadyMillis();
             lastReleaseLagSeconds = Math.max(
                             0,

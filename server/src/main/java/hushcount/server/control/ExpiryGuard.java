@@ -42,14 +42,15 @@ final class ExpiryGuard {
             countedUntilMillis += Duration.ofMinutes(passed).toMillis();
             left = Math.max(0, before - passed);
         }
-        return left == before ? Optional.empty() : Optional.of(state.with(state.policy().withExpiryWait((int) left)));
+        return left == before
+                ? Optional.empty()
+                : Optional.of(state.with(state.policy().withExpiryWait((int) left)));
     }
 
     /** A publication, less the days that it would let expire by a doubtful time. */
     ControllerState review(ControllerState before, ControllerState published) {
         int retained = before.schedule().firstRetainedDay();
-        return published.schedule().firstRetainedDay() == retained
-                        || (!waits(before) && allClocksShowTheDay(published))
+        return published.schedule().firstRetainedDay() == retained || (!waits(before) && allClocksShowTheDay(published))
                 ? published
                 : published.with(published.schedule().retainingFrom(retained));
     }

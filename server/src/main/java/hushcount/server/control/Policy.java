@@ -43,27 +43,47 @@ record Policy(
     }
 
     Policy with(Settings changed, Instant time) {
-        return new Policy(changed, time, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+        return new Policy(
+                changed, time, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withNextLedgerId(int id) {
-        return new Policy(settings, settingsChanged, id, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+        return new Policy(
+                settings, settingsChanged, id, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withDraining(List<String> nodes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, nodes, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+        return new Policy(
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                nodes,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes);
     }
 
     Policy withRemoved(List<String> nodes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, nodes, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+        return new Policy(
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                nodes,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes);
     }
 
     Policy withDoubtAnsweredAt(long index) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, index, expiryWaitMinutes);
+        return new Policy(
+                settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, index, expiryWaitMinutes);
     }
 
     Policy withExpiryWait(int minutes) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, minutes);
+        return new Policy(
+                settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, minutes);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -87,6 +107,13 @@ record Policy(
 
     private Policy withRevokedTokens(Stream<Token> tokens) {
         return new Policy(
-                settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList(), doubtAnsweredIndex, expiryWaitMinutes);
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                removed,
+                tokens.toList(),
+                doubtAnsweredIndex,
+                expiryWaitMinutes);
     }
 }
