@@ -64,6 +64,21 @@ class DeadPeerIT {
     }
 
     @Test
+    void aRestartBesideAnEmptiedDiskAndADeadNodeWaitsForTheOperatorAndLosesNothing() throws IOException {
+        drill.node("n3").kill();
+        drill.awaitStatus("every group to shrink", DeadPeerIT::hasShrunkEveryGroup);
+        List<Play> counted = drill.send(200);
+        drill.running().forEach(LocalNode::kill);
+        drill.node("n2").wipe();
+        drill.node("n1").start();
+        drill.node("n2").start();
+        drill.await(
+                "status to name the way out", () -> drill.run("status").err().matches("(?s).*n3.*declare-dead.*"));
+        declareDead("n3").ok();
+        assertGoesOnWith(counted);
+    }
+
+    @Test
     void afterAPowerCutThatOneDoesNotSurviveTheOperatorDeclaresItDead() {
         List<Play> counted = drill.send(200);
         drill.running().forEach(LocalNode::kill);

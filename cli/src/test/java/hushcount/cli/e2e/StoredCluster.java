@@ -6,6 +6,7 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.Hosts;
 import hushcount.cli.setup.PrivateFiles;
+import hushcount.fixtures.FixedSecrets;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
@@ -52,7 +53,12 @@ final class StoredCluster {
         for (NodeDirectory node : cluster.nodes()) {
             cluster.renewCertificate(ClusterDirectory.readConfig(node.config()).self());
         }
-        return LocalCluster.builder(folder).javaOptions(LocalCluster.QUICK_START);
+        return withFixedSalts(folder);
+    }
+
+    /** New leaders draw a new salt, so the next release is the same in every run only if that draw is. */
+    static LocalCluster.Builder withFixedSalts(Path folder) {
+        return LocalCluster.builder(folder).javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption());
     }
 
     /** Nodes store each other's addresses, so tests on one machine take turns with the ports from {@link #FIXED_PORT}. */

@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * What each released format stored must open and read the same. Never change or delete a zip file: when a format changes,
- * add a pair with {@code -Dformats.add=v3}.
+ * add a pair with {@code -Dformats.add=v4}.
  */
 class StoredFormatsIT {
     private static final Path FORMATS = Cli.ROOT.resolve("cli/src/test/formats");
@@ -50,6 +50,8 @@ class StoredFormatsIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     /** Past the first day's lateness, so the ledgers have forgotten that day and written snapshots. */
     private static final Instant OPEN_MINUTE = MIDNIGHT.plus(ofMinutes(70));
+
+    private static final Instant LATE_MINUTE = OPEN_MINUTE.minus(ofMinutes(15));
 
     private static final String SETTINGS = """
             privacy.epsilon = 200
@@ -79,6 +81,8 @@ class StoredFormatsIT {
             Map<String, JsonNode> nextRelease,
             List<Play> plays,
             List<String> resent) {}
+
+    private record Published(Map<String, JsonNode> closedDay, Map<String, JsonNode> openDay) {}
 
     @TempDir
     Path work;
@@ -137,19 +141,29 @@ class StoredFormatsIT {
     void addTodaysFormat(int nodes) throws IOException {
         Path zip = FORMATS.resolve(System.getProperty("formats.add") + (nodes == 1 ? ".zip" : THREE_NODES));
         assertThat(zip).doesNotExist();
+        try (Closeable _ = StoredCluster.reserveFixedPorts()) {
+            Published published = runUntilTheOpenMinute(nodes);
+            StoredCluster.save(folder(), zip);
+            PrivateFiles.writeJson(work.resolve(RECORD), finishTheOpenMinute(published));
+        }
+        try (FileSystem stored = FileSystems.newFileSystem(zip)) {
+            Files.copy(work.resolve(RECORD), stored.getPath(RECORD));
+        }
+    }
+
+    private Published runUntilTheOpenMinute(int nodes) throws IOException {
         // In time for the release that gives the next day its known keys.
         Instant start = MIDNIGHT.minus(ofMinutes(70));
-        try (Closeable _ = StoredCluster.reserveFixedPorts();
-                LocalCluster cluster = LocalCluster.builder(folder())
-                        .nodes(nodes)
-                        .port(StoredCluster.FIXED_PORT)
-                        .settings(SettingsToml.parse(SETTINGS + (nodes == 1 ? EXACT_CAPS : LARGE_SELF_SET_CAPS)))
-                        .testClock(start)
-                        .start()) {
+        try (LocalCluster cluster = LocalCluster.builder(folder())
+                .nodes(nodes)
+                .port(StoredCluster.FIXED_PORT)
+                .settings(SettingsToml.parse(SETTINGS + (nodes == 1 ? EXACT_CAPS : LARGE_SELF_SET_CAPS)))
+                .testClock(start)
+                .start()) {
             admin("catalogue", "store", Files.writeString(work.resolve("catalogue.csv"), CATALOGUE));
             send(cluster, plays(start));
-            Instant late = OPEN_MINUTE.minus(ofMinutes(15));
-            for (Instant minute : List.of(start.plus(ofMinutes(8)), MIDNIGHT.minus(ofMinutes(1)), MIDNIGHT, late)) {
+            for (Instant minute :
+                    List.of(start.plus(ofMinutes(8)), MIDNIGHT.minus(ofMinutes(1)), MIDNIGHT, LATE_MINUTE)) {
                 publishUntil(cluster, minute);
                 send(cluster, plays(minute));
             }
@@ -172,19 +186,18 @@ class StoredFormatsIT {
 
             // The open minute's events are in the logs alone. Nodes that stopped in turn would shrink their groups.
             cluster.nodes().forEach(LocalNode::kill);
-            StoredCluster.save(folder(), zip);
-            cluster.nodes().forEach(LocalNode::start);
-            cluster.awaitReady();
+            return new Published(closedDay, openDay);
+        }
+    }
 
-            List<Play> plays =
-                    Stream.of(late, OPEN_MINUTE).flatMap(m -> plays(m).stream()).toList();
+    private Answers finishTheOpenMinute(Published before) throws IOException {
+        try (LocalCluster cluster = StoredCluster.withFixedSalts(folder()).start()) {
+            List<Play> plays = Stream.of(LATE_MINUTE, OPEN_MINUTE)
+                    .flatMap(minute -> plays(minute).stream())
+                    .toList();
             List<String> resent = send(cluster, plays);
             publishUntil(cluster, OPEN_MINUTE.plus(ofMinutes(1)));
-            Answers answers = new Answers(closedDay, openDay, read(cluster, OPEN_MINUTE), plays, resent);
-            PrivateFiles.writeJson(work.resolve(RECORD), answers);
-            try (FileSystem stored = FileSystems.newFileSystem(zip)) {
-                Files.copy(work.resolve(RECORD), stored.getPath(RECORD));
-            }
+            return new Answers(before.closedDay(), before.openDay(), read(cluster, OPEN_MINUTE), plays, resent);
         }
     }
 

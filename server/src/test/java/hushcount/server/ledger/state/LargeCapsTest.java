@@ -30,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeCapsTest {
     private static final int FIRST = Minutes.firstOf(DAY);
     private static final int MINUTES = 1440;
+    /** What is left of the last page of each region. */
+    private static final long LAST_PAGES_BYTES = 1 << 19;
 
     private RuleVersions versions = RuleVersions.NEWEST;
 
@@ -147,6 +149,31 @@ class LargeCapsTest {
         }
     }
 
+    @ParameterizedTest(name = "after {0} other events")
+    @ValueSource(ints = {0, 500})
+    void underTheSecondCapRuleAResendIsADuplicateUntilItIsLate(int others) {
+        versions = new RuleVersions(2, 2);
+        Caps caps = new Caps(6_000, 4, 0);
+        int noon = FIRST + 720;
+        long lastMillis = Minutes.startMillis(noon + 1) - 1;
+        List<Event> event = List.of(new Event(0, 1, lastMillis, "t"));
+        try (Ledger ledger = empty()) {
+            judge(ledger, caps, noon, new Listening(1, others, 720, 1, false).eventsIn(noon));
+            assertThat(judge(ledger, caps, noon, event)).containsExactly(Verdict.COUNTED);
+            assertThat(judgeAt(ledger, caps, lastMillis + 3_600_000, event)).containsExactly(Verdict.DUPLICATE);
+            assertThat(judgeAt(ledger, caps, lastMillis + 3_600_001, event)).containsExactly(Verdict.LATE);
+            assertThat(judge(ledger, caps, noon + 61, List.of(new Event(0, 1, lastMillis + 3_600_001, "t"))))
+                    .containsExactly(Verdict.COUNTED);
+        }
+    }
+
+    @Test
+    void aDaysMemoryFallsAtMidnightAndIsGoneOnceItsLatenessHasPassed() {
+        long[] bytes = memoryThroughMidnight(1_000);
+        assertThat(bytes[MINUTES + 5]).isLessThan(bytes[MINUTES - 1] * 3 / 4);
+        assertThat(bytes[MINUTES + 60]).isLessThanOrEqualTo(bytes[60] + LAST_PAGES_BYTES);
+    }
+
     @Test
     void memoryAndDiskAreWhatIsPlannedForThem() {
         int listeners = 1_000;
@@ -170,18 +197,9 @@ class LargeCapsTest {
     void underTheSecondCapRuleMemoryIsLevelThroughTheDayAndMidnight() {
         versions = new RuleVersions(2, 2);
         int listeners = 1_000;
-        Listening listening = new Listening(listeners, 3_000, 0, MINUTES + 120, true);
-        long[] bytes = new long[MINUTES + 120];
-        try (Ledger ledger = empty()) {
-            for (int step = 0; step < bytes.length; step++) {
-                judge(ledger, new Caps(2_600, 4, 0), FIRST + step, listening.eventsIn(FIRST + step));
-                bytes[step] = ledger.listenerBytes();
-            }
-        }
-        // What is left of the last page of each region.
-        long slack = 1 << 19;
-        assertThat(Arrays.stream(bytes).max().orElseThrow()).isLessThan(5_000L * listeners + slack);
-        assertThat(bytes[MINUTES - 1]).isLessThanOrEqualTo(bytes[240] + slack);
+        long[] bytes = memoryThroughMidnight(listeners);
+        assertThat(Arrays.stream(bytes).max().orElseThrow()).isLessThan(5_000L * listeners + LAST_PAGES_BYTES);
+        assertThat(bytes[MINUTES - 1]).isLessThanOrEqualTo(bytes[240] + LAST_PAGES_BYTES);
         assertThat(bytes[MINUTES + 5]).isLessThan(bytes[MINUTES - 1] * 3 / 4);
     }
 
@@ -240,6 +258,19 @@ class LargeCapsTest {
             assertThat(judge(ledger, caps, FIRST, List.of(new Event(0, 3, event.timeMillis(), event.track()))))
                     .containsExactly(Verdict.CAPPED_PER_KEY);
         }
+    }
+
+    /** @return the listeners' bytes after each minute of a heavy day, and of two hours more */
+    private long[] memoryThroughMidnight(int listeners) {
+        Listening listening = new Listening(listeners, 3_000, 0, MINUTES + 120, true);
+        long[] bytes = new long[MINUTES + 120];
+        try (Ledger ledger = empty()) {
+            for (int step = 0; step < bytes.length; step++) {
+                judge(ledger, new Caps(2_600, 4, 0), FIRST + step, listening.eventsIn(FIRST + step));
+                bytes[step] = ledger.listenerBytes();
+            }
+        }
+        return bytes;
     }
 
     private DayRules rules(int day, Caps caps) {

@@ -50,6 +50,13 @@ class LedgerModelTest {
                             .withVersions(RuleVersions.FIRST),
                     // What a filter overstates cannot show under caps this loose, and tallies would show it.
                     Parameters.of(2, 1e-9, Lookups.ANY, new Caps(Caps.MAX_POINTS, 1_000, 300), FIELDS, List.of()),
+                    Parameters.of(
+                            2,
+                            1e-9,
+                            Lookups.ANY,
+                            new Caps(Caps.MAX_POINTS, 1_000, 300),
+                            FIELDS,
+                            List.of(new KeySpec(List.of("track"), 0.3))),
                     // Ids expire.
                     Parameters.of(
                                     2,
