@@ -15,3 +15,10 @@ line. The twin is mended too: in a file of one field a later header had been rea
 with other columns, has that second header read as its first record.
 
 **Tests.** `MisleadingInputTest`: `aKeyFilesRecordThatSpellsColumnNamesIsARecord`, `aRowThatMayBeAKeyFilesRecordOrAnotherHeaderIsRefused` and `theLaterHeaderOfAFileOfOneFieldIsNoKey`.
+
+## A ragged record
+
+A model that tested the commands, and had not written this fix, gave one title of such an export an unquoted comma. The row had another width, so it became the header, and the sums were 200 of 600 with exit code 0.
+
+A row of another width is now a header only if records came before it, none of them spelled a column's name, and a sound record that is not like a header follows it. Else it is refused by its line.
+So a joined file of other columns without records is refused too. **Test:** `aRaggedRecordThatSpellsColumnNamesIsNoHeader`.

@@ -30,7 +30,7 @@ final class CsvReader implements EventReader {
 
     private @Nullable CsvHeader header;
     /** Null for a file of events. */
-    private @Nullable KeyFileRows keyRows;
+    private final @Nullable KeyFileRows keyRows;
 
     private byte[] headerText = {};
     private int separator = ',';
@@ -53,6 +53,7 @@ final class CsvReader implements EventReader {
         wholeRow = new CsvRow(input, this::holdsRows);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
+        keyRows = layout.listsKeys() ? new KeyFileRows(layout) : null;
         while (header == null && input.at(0) != Input.END) {
             readHeader();
             line += row.consume();
@@ -65,7 +66,6 @@ final class CsvReader implements EventReader {
         if (!names.isEmpty() && !(names.size() == 1 && names.getFirst().startsWith("sep="))) {
             requireLineEnd();
             header = new CsvHeader(names, layout, line, mayLackFields);
-            keyRows = layout.listsKeys() ? new KeyFileRows(header, layout) : null;
             headerText = Arrays.copyOfRange(input.bytes(), input.start(), input.start() + row.length());
             headerCells = row.cells();
             width = 0;
@@ -156,6 +156,9 @@ final class CsvReader implements EventReader {
             }
             rowInUse = input.at(0) != Input.END;
             if (!rowInUse || header == null) {
+                if (keyRows != null) {
+                    keyRows.requireConfirmedHeader();
+                }
                 return null;
             }
             String fault = row.scan(0, separator, headerCells);
@@ -187,14 +190,7 @@ final class CsvReader implements EventReader {
         }
         List<String> cells = namesIn(wholeRow);
         if (keyRows != null) {
-            return switch (keyRows.judge(cells, fitsHeader)) {
-                case HEADER -> true;
-                case RECORD -> false;
-                case AMBIGUOUS ->
-                    throw new BadInputException(("line %d (%s) has the names of columns, so it may be a record or"
-                                    + " another file's header. Give joined files the same columns, or use NDJSON")
-                            .formatted(line, Excerpts.of(row.text())));
-            };
+            return keyRows.isHeader(columns, cells, fitsHeader, () -> new KeyFileRows.Place(line, row.text()));
         }
         return CsvHeader.isHeader(cells, layout)
                 && cells.stream()

@@ -3,41 +3,80 @@ package hushcount.formats.input;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the records of a CSV file of keys from the header of a file that was appended to it. Records have no time to tell
  * them by, and a label's export has cells such as "Track" and "Album".
  */
 final class KeyFileRows {
-    enum Kind {
-        RECORD,
-        HEADER,
-        AMBIGUOUS
+    record Place(long line, String text) {
+        private BadInputException isAmbiguous() {
+            return new BadInputException(("line %d (%s) has the names of columns, so it may be a record or another"
+                            + " file's header. Put a cell that holds the separator in quotes, give joined files the same"
+                            + " columns, or use NDJSON")
+                    .formatted(line, Excerpts.of(text)));
+        }
     }
 
     private record Cell(int column, String text) {}
 
-    private final CsvHeader header;
     private final EventLayout layout;
     /** Records' cells that spell a column's name. */
     private final Set<Cell> namesAsValues = new HashSet<>();
 
     private boolean hasRecords;
+    /** A row that was taken for a header by its width. A ragged record has another width too, so a sound one must follow. */
+    private @Nullable Place unconfirmedHeader;
 
-    KeyFileRows(CsvHeader header, EventLayout layout) {
-        this.header = header;
+    KeyFileRows(EventLayout layout) {
         this.layout = layout;
     }
 
-    /** @param fitsHeader whether the row has as many cells as a record must */
-    Kind judge(List<String> cells, boolean fitsHeader) {
+    /**
+     * @param fitsHeader whether the row has as many cells as a record must
+     * @throws BadInputException if it, or the header before it, may be either
+     */
+    boolean isHeader(CsvHeader header, List<String> cells, boolean fitsHeader, Supplier<Place> place)
+            throws BadInputException {
         if (header.hasSameNames(cells)) {
-            return Kind.HEADER;
+            return beginsFile();
         }
-        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(cells);
+        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(header, cells);
+        if (likeHeader || !fitsHeader) {
+            requireConfirmedHeader();
+        }
+        unconfirmedHeader = null;
         if (likeHeader && !fitsHeader) {
-            return Kind.HEADER;
+            if (!hasRecords || !namesAsValues.isEmpty()) {
+                throw place.get().isAmbiguous();
+            }
+            unconfirmedHeader = place.get();
+            return beginsFile();
         }
+        boolean likeEarlierRecords = noteNames(header, cells);
+        if (likeHeader && hasRecords && !likeEarlierRecords) {
+            throw place.get().isAmbiguous();
+        }
+        hasRecords = true;
+        return false;
+    }
+
+    void requireConfirmedHeader() throws BadInputException {
+        if (unconfirmedHeader != null) {
+            throw unconfirmedHeader.isAmbiguous();
+        }
+    }
+
+    private boolean beginsFile() {
+        namesAsValues.clear();
+        hasRecords = false;
+        return true;
+    }
+
+    /** @return whether earlier records had those names there */
+    private boolean noteNames(CsvHeader header, List<String> cells) {
         int repeated = 0;
         int firstTime = 0;
         boolean inReadColumn = false;
@@ -52,13 +91,10 @@ final class KeyFileRows {
                 repeated++;
             }
         }
-        boolean likeEarlierRecords = repeated > 0 && firstTime <= 1 && !inReadColumn;
-        boolean ambiguous = likeHeader && hasRecords && !likeEarlierRecords;
-        hasRecords = true;
-        return ambiguous ? Kind.AMBIGUOUS : Kind.RECORD;
+        return repeated > 0 && firstTime <= 1 && !inReadColumn;
     }
 
-    private boolean namesTheOnlySource(List<String> cells) {
+    private boolean namesTheOnlySource(CsvHeader header, List<String> cells) {
         return layout.sources().size() == 1 && cells.stream().anyMatch(header::isSpellingOfFirstSource);
     }
 }

@@ -160,6 +160,21 @@ class MisleadingInputTest {
                 .containsExactly("a|US", "b|DE");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3|a,US,One,Track,Region/b,DE,Hello, Goodbye,Track,Region/c,FR,Two,Track,Region
+            2|b,DE,Hello, Goodbye,Track,Region/c,FR,Two,Track,Region
+            3|a,US,One,Track,Region/b,Track,Region/c,FR,Two,Track,Region
+            3|a,US,One,Video,World/b,DE,Hello, Goodbye,Track,Region
+            3|a,US,One,Video,World/b,DE,Hello, Goodbye,Track,Region/c,FR,Two,Track,Region
+            3|a,US,One,Video,World/b,DE,Hello, Goodbye,Track,Region/c,FR,Yes, No,Track,Region
+            3|a,US,One,Video,World/b,Track,Region/c,FR,Two,Video,World
+            """)
+    void aRaggedRecordThatSpellsColumnNamesIsNoHeader(int line, String rows) {
+        assertThatThrownBy(() -> readKeys("track,region,title,kind,scope\n" + rows.replace('/', '\n')))
+                .hasMessageContainingAll("line " + line, "a record or another file's header");
+    }
+
     @Test
     void aRowThatMayBeAKeyFilesRecordOrAnotherHeaderIsRefused() {
         assertThatThrownBy(() -> readKeys("track,region,kind,scope\na,US,Video,World\nb,DE,Track,Region\nc,FR,x,y"))

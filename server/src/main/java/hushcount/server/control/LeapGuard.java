@@ -39,6 +39,10 @@ final class LeapGuard {
         return new ClockSample(wallLead, lead, standing, steadyMillis, Long.MIN_VALUE);
     }
 
+    synchronized boolean hasLeftOutALeapSince(long steadyMillis) {
+        return leapt && leaptAtMillis >= steadyMillis;
+    }
+
     synchronized void noteAgreed(long agreedLead) {
         if (isAbout(agreedLead)) {
             standing = Standing.BACKED;

@@ -69,7 +69,11 @@ public final class SampledClock implements ClusterClock {
     /** The wall clocks must show it too: a leap that is left out may be one by which slow clocks were set right. */
     @Override
     public boolean isDisputed(long millis, List<String> nodes) {
-        List<ClockSample> group = samplesOf(nodes, own());
+        ClockSample own = own();
+        // A peer may have made this node's leap too, since it answered or while its answer was under way.
+        List<ClockSample> group = samplesOf(nodes, own).stream()
+                .filter(sample -> !leaps.hasLeftOutALeapSince(sample.atMillis() - REFRESH.toMillis()))
+                .toList();
         long lead = millis - steadyMillis();
         return backers(lead, group, ClockSample::guardedLead) < majorityOf(nodes)
                 || backers(lead, group, ClockSample::wallLead) < majorityOf(nodes);

@@ -49,6 +49,24 @@ class ClockLeapTest {
     }
 
     @Test
+    void theOldTimeIsDisputedAtOnceWhenAllLeapTogether() {
+        machines.values().forEach(machine -> machine.errorMillis = DAY);
+        assertThat(machines.values()).allMatch(machine -> machine.clock.isDisputed(START + elapsedMillis, GROUP));
+
+        letTimePass();
+        assertAllAgreeOn(DAY);
+        assertThat(machines.values())
+                .noneMatch(machine -> machine.clock.isDisputed(START + elapsedMillis + DAY, GROUP));
+    }
+
+    @Test
+    void oneClocksLeapLeavesNoLastingDispute() {
+        machines.get("a").errorMillis = DAY;
+        letTimePass();
+        assertThat(machines.values()).noneMatch(machine -> machine.clock.isDisputed(START + elapsedMillis, GROUP));
+    }
+
+    @Test
     void aSlowClockThatLeapsWithAllOthersHoldsNobodyBack() {
         machines.get("a").errorMillis = -DAY;
         letTimePass();

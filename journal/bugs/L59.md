@@ -1,0 +1,13 @@
+# L59: events were `early` just after all clocks had leapt together
+
+**Found by** a model that recorded clients under faults, and had not written the code.
+
+**How it showed.** All three nodes' wall clocks stepped ten minutes ahead at once, as on a host that wakes from sleep. For about 1.5 s, events with the time that every clock showed got the final refusal `early`: 611 in five steps.
+
+**Cause.** The fix of [L28](L28.md) leaves a node's own leap out while its peers show the old time. Their cached samples, from before the step, also counted as backers of that time, so it was not in doubt.
+
+**Fix.** After a node's own leap, a sample backs a time only if it must have been taken afterwards. Until then a time that would be refused gets `retry`.
+
+**Cost.** After one node's leap, its shards give `retry` in place of `early` or `late` for about two seconds.
+
+**Test.** `ClockLeapTest.theOldTimeIsDisputedAtOnceWhenAllLeapTogether`.
