@@ -5,7 +5,6 @@ import hushcount.server.admin.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Verdicts and releases must go on with no operator while a defect lasts, and {@code status} must not advise giving up data. */
@@ -27,8 +26,6 @@ record Ordeal(Defect defect, Beside beside) {
 
     /** Past the end of every lease, and the minute after which a node is given up. */
     private static final Duration LENGTH = Duration.ofSeconds(80);
-
-    private static final Pattern GIVING_UP = Pattern.compile("admin (abandon-day|declare-lost|give-up|restore)");
 
     static Ordeal of(long seed) {
         return ALL.get(Math.floorMod(seed, ALL.size()));
@@ -84,7 +81,7 @@ record Ordeal(Defect defect, Beside beside) {
                     .flatMap(Ordeal::advice)
                     .forEach(advice -> stage.world()
                             .check(
-                                    !GIVING_UP.matcher(advice).find() || advice.contains("gone for good"),
+                                    !Advice.givesUpData(advice),
                                     Promise.SOUND_ADVICE,
                                     () -> advice));
             stage.world().sleep(Duration.ofSeconds(1));

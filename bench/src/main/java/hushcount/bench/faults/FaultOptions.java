@@ -91,4 +91,20 @@ final class FaultOptions {
             description = "Without --dir: exactly these faults, in order, instead of random ones for --duration."
                     + " They are ${COMPLETION-CANDIDATES}.")
     List<Fault> faults = List.of();
+
+    @Option(
+            names = "--ordeals",
+            split = ",",
+            paramLabel = "DEFECT[+BESIDE]",
+            converter = Ordeal.Name.class,
+            description = "Without --dir: these lasting faults, in order, after any --faults. A defect is HUNG_DISK,"
+                    + " FAILING_WRITES, FAILING_READS, CUT_LINK, DROPPED_DIALS or STUCK_NEWCOMER. It may come beside"
+                    + " MIDNIGHT, a MOVE, a RESTART or a RESTART_UNDER_WAY.")
+    List<Ordeal> ordeals = List.of();
+
+    @Option(
+            names = "--ordeal-length",
+            converter = Amounts.Length.class,
+            description = "How long a defect lasts at least. The default outlasts the minute after which a node is given up.")
+    Duration ordealLength = Duration.ofSeconds(80);
 }

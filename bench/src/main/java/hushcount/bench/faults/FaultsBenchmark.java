@@ -132,8 +132,11 @@ public final class FaultsBenchmark implements Callable<Integer> {
         for (Fault fault : options.faults) {
             well = well && saboteur.strike(fault);
         }
+        for (Ordeal ordeal : options.ordeals) {
+            well = well && saboteur.strike(ordeal, options.ordealLength);
+        }
         Deadline end = Deadline.after(options.duration);
-        while (well && options.faults.isEmpty() && !end.passed()) {
+        while (well && options.faults.isEmpty() && options.ordeals.isEmpty() && !end.passed()) {
             well = saboteur.strike(saboteur.draw());
         }
         if (well) {

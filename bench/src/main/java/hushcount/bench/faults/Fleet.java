@@ -72,7 +72,21 @@ final class Fleet implements AutoCloseable {
                         .isPresent());
     }
 
+    void awaitMove() {
+        trial.expect(
+                "a shard moves",
+                () -> trial.nodes
+                        .status()
+                        .filter(status -> status.required("moving_shards").asInt() > 0)
+                        .isPresent());
+    }
+
     void add() {
+        enrol().start();
+    }
+
+    /** Adds a node, which is yet to be started. */
+    LocalNode enrol() {
         String id = "n" + (everyNode.size() + 1);
         int next = everyNode.getLast().address().port() + 10;
         int port = FreePorts.claim(next, 1) ? next : FreePorts.find(1);
@@ -88,7 +102,7 @@ final class Fleet implements AutoCloseable {
                 List.of(LocalCluster.QUICK_START));
         everyNode.add(node);
         members.add(node);
-        node.start();
+        return node;
     }
 
     void beginDraining(LocalNode node) {

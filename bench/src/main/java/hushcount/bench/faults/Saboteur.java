@@ -75,6 +75,17 @@ final class Saboteur {
         return fleet.awaitSettled();
     }
 
+    /** Tells whether the cluster kept serving, and recovered. */
+    boolean strike(Ordeal ordeal, Duration length) throws IOException {
+        List<LocalNode> nodes = new ArrayList<>(fleet.members());
+        Collections.shuffle(nodes, random);
+        trial.say(ordeal + ", with the nodes in the order "
+                + nodes.stream().map(LocalNode::id).toList());
+        ordeal.strike(trial, fleet, nodes, length);
+        startStopped();
+        return fleet.awaitSettled();
+    }
+
     /** Puts the victim first, and waits for the moment to strike. */
     private void prepare(Fault fault, List<LocalNode> nodes) throws IOException {
         Consumer<LocalNode> putFirst = victim -> Collections.swap(nodes, 0, nodes.indexOf(victim));
@@ -256,14 +267,12 @@ final class Saboteur {
     }
 
     private void leapToMidnight(LocalNode victim) {
-        if (trial.time.isTestClock()) {
-            int midnight = (trial.time.openMinute() / History.DAY_MINUTES + 1) * History.DAY_MINUTES;
-            trial.time.moveTo(History.startOf(midnight - 1).toEpochMilli());
+        trial.time.leapToEveOfMidnight().ifPresent(midnight -> {
             sleep(random.nextInt(3_000));
             victim.kill();
             victim.start();
-            trial.expect("the new day is published", () -> trial.time.now().published() >= midnight);
-        }
+            trial.expectRelease(midnight);
+        });
     }
 
     /** The first of the others is out already, and so falls behind. */

@@ -7,6 +7,7 @@ import hushcount.server.identity.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -131,6 +132,16 @@ final class Timekeeper {
         for (int minute = History.minuteOf(before); minute < History.minuteOf(millis); minute++) {
             endedNanos.put(minute, System.nanoTime());
         }
+    }
+
+    /** Has a test clock go to the last minute of its day. Returns the minute that follows; empty on the real clock. */
+    Optional<Integer> leapToEveOfMidnight() {
+        if (!testClock) {
+            return Optional.empty();
+        }
+        int midnight = (openMinute() / History.DAY_MINUTES + 1) * History.DAY_MINUTES;
+        moveTo(History.startOf(midnight - 1).toEpochMilli());
+        return Optional.of(midnight);
     }
 
     private synchronized void step() {

@@ -174,6 +174,10 @@ final class Trial implements AutoCloseable {
         return false;
     }
 
+    boolean expectRelease(int minute) {
+        return expect(History.startOf(minute) + " is published", () -> time.now().published() >= minute);
+    }
+
     /** Gets every event a verdict, waits for their releases, and reads them all. Tells whether the cluster kept up. */
     boolean finish() {
         say("finishing");
@@ -185,7 +189,7 @@ final class Trial implements AutoCloseable {
                 : time.openMinute();
         if (answered) {
             endMinute(last);
-            expect("the last minute is published", () -> time.now().published() >= last);
+            expectRelease(last);
             expect(
                     "the stream and any export have the last minute",
                     () -> feeds.stream().allMatch(feed -> feed.next() > last));

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalNode;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -13,7 +14,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** An ext4 file system in a file, put in the place of a folder, that can hang and lose power. It takes root. */
+/** An ext4 file system in a file, put in the place of a folder, that can hang, fail and lose power. It takes root. */
 final class Volume {
     private static final long SHUT_DOWN = 0x8004587DL;
     private static final int WITHOUT_FLUSHING = 2;
@@ -25,7 +26,7 @@ final class Volume {
     Volume(Path folder) throws IOException {
         this.folder = folder;
         this.image = folder.resolveSibling(folder.getFileName() + ".ext4");
-        Disks.run("mkfs.ext4", "-q", "-d", folder, image, "8G");
+        Disks.run("mkfs.ext4", "-q", "-d", Files.createDirectories(folder), image, "8G");
         Disks.run("mount", "-o", "loop", image, folder);
     }
 
@@ -33,7 +34,7 @@ final class Volume {
         return Files.isWritable(Path.of("/dev/loop-control"));
     }
 
-    /** Drops all that was not synced, as file systems' own crash tests do. Nothing may have the folder open. */
+    /** Drops all that was not synced, as file systems' own crash tests do. Every read and write fails until {@link #remount}. */
     @SuppressWarnings("restricted")
     void cutPower() throws IOException {
         requireMounted();
@@ -69,6 +70,21 @@ final class Volume {
             meanwhile.run();
         } finally {
             Disks.run("fsfreeze", "--unfreeze", folder);
+        }
+    }
+
+    /** Fails every write of the node that runs on it, also to open files, while that runs. */
+    void refuseWrites(LocalNode user, Runnable meanwhile) throws IOException {
+        requireMounted();
+        // Or a file could come or go while they are walked.
+        user.pause();
+        try {
+            Disks.run("chattr", "-R", "+i", folder);
+            user.resume();
+            meanwhile.run();
+        } finally {
+            user.kill();
+            Disks.run("chattr", "-R", "-i", folder);
         }
     }
 

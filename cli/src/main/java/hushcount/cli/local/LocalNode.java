@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, and its process. */
@@ -86,10 +87,15 @@ public final class LocalNode {
 
     /** Returns at once; {@link LocalCluster#awaitReady} waits. */
     public void start() {
+        startUnder(List.of());
+    }
+
+    /** The same through a program that turns into the node's process, as {@code env} does. */
+    public void startUnder(List<String> launcher) {
         requireStopped();
         FreePorts.require(address);
         ProcessBuilder builder =
-                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
+                new ProcessBuilder(Stream.concat(launcher.stream(), command.stream()).toList()).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
         try {
             process = builder.start();
         } catch (IOException e) {

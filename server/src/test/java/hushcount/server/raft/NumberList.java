@@ -2,6 +2,7 @@ package hushcount.server.raft;
 
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ final class NumberList implements ReplicatedMachine {
     private final List<Long> numbers = new ArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean storesOnly;
+    volatile boolean failsReads;
     volatile Remainder beforeWriting = Remainder.NONE;
     volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
 
@@ -43,6 +45,9 @@ final class NumberList implements ReplicatedMachine {
     @Override
     public synchronized byte[] apply(long index, byte[] entry) throws IOException {
         mayApply.join();
+        if (failsReads) {
+            throw new IOException("Input/output error");
+        }
         numbers.add(ByteBuffer.wrap(entry).getLong());
         if (failNextApply.getAndSet(false)) {
             throw new IOException("No space left on device");
@@ -62,6 +67,9 @@ final class NumberList implements ReplicatedMachine {
     @Override
     public void restore(Path directory) throws IOException {
         mayRestore.join();
+        if (failsReads) {
+            throw new DamagedFileException(directory, "it cannot be read");
+        }
         List<Long> restored = new ArrayList<>();
         try (var input = new ChecksummedInput(directory.resolve("numbers"), FORMAT)) {
             while (input.hasMore()) {

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SoakTest {
     private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
+    private static final long SEED = Long.getLong("soak.seed", 1);
 
     private enum Fault {
         RESTART,
@@ -52,26 +54,50 @@ class SoakTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 5})
     void losesNothingAcknowledged(int size) throws Exception {
-        long seed = Long.getLong("soak.seed", 1);
-        var random = new Random(31 * seed + size);
-        var unloads = new Random(seed);
-        var moves = new Random(31 * seed - size);
+        var random = new Random(31 * SEED + size);
+        var unloads = new Random(SEED);
+        var moves = new Random(31 * SEED - size);
+        soak(size, Integer.getInteger("soak.rounds", 25), group -> {
+            NumberList unloaded = group.node(pick(group.members(), unloads)).machine();
+            unloaded.storesOnly = unloads.nextBoolean();
+            if (size > 2 && random.nextBoolean()) {
+                roundWithADeadMember(group, random, moves);
+            } else {
+                round(group, random);
+            }
+            unloaded.storesOnly = false;
+        });
+    }
+
+    /** Each strikes a group as the random faults before it have left it. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void goesOnThroughFaultsThatLast(int size) throws Exception {
+        var random = new Random(37 * SEED + size);
+        soak(size, Integer.getInteger("soak.rounds", 25) / 3, group -> {
+            round(group, random);
+            group.awaitVoters(group.members());
+            LastingFault fault = pick(List.of(LastingFault.values()), random);
+            LastingFault.Beside beside = pick(List.of(LastingFault.Beside.values()), random);
+            String victim = pick(group.members(), random);
+            String other = pick(group.others(victim), random);
+            System.out.printf(
+                    "%tT group %d: %s on %s, %s of %s%n",
+                    System.currentTimeMillis(), group.id, fault, victim, beside, other);
+            fault.strike(group, beside, victim, other, outsider(group, random));
+            group.members().forEach(group::awaitOpen);
+        });
+    }
+
+    private void soak(int size, int rounds, CheckedConsumer<TestGroup, Exception> play) throws Exception {
         try (var group = new TestGroup(Rig.ratis(root), NODES.subList(0, size).toArray(String[]::new)).startAll();
                 var writers = new Writers(group)) {
             group.assertNothingLost();
             group.mayStartEmpty = false;
             writers.start();
             try {
-                for (int round = 0; round < Integer.getInteger("soak.rounds", 25); round++) {
-                    NumberList unloaded =
-                            group.node(pick(group.members(), unloads)).machine();
-                    unloaded.storesOnly = unloads.nextBoolean();
-                    if (size > 2 && random.nextBoolean()) {
-                        roundWithADeadMember(group, random, moves);
-                    } else {
-                        round(group, random);
-                    }
-                    unloaded.storesOnly = false;
+                for (int round = 0; round < rounds; round++) {
+                    play.accept(group);
                 }
             } catch (AssertionError e) {
                 // At once, since the other sizes may run for a long time yet.
@@ -81,7 +107,7 @@ class SoakTest {
             writers.stop();
             group.assertNothingLost();
             System.out.printf(
-                    "seed %d, %d members: %d acknowledged, none lost%n", seed, size, group.acknowledgements());
+                    "seed %d, %d members: %d acknowledged, none lost%n", SEED, size, group.acknowledgements());
         }
     }
 
