@@ -33,6 +33,10 @@ public enum Urgency {
 
     /** Gives the calling thread this urgency. */
     public void adopt() {
-        Thread.currentThread().setPriority(priority);
+        giveTo(Thread.currentThread());
+    }
+
+    public void giveTo(Thread thread) {
+        thread.setPriority(priority);
     }
 }

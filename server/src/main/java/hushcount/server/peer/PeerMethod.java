@@ -18,6 +18,8 @@ public final class PeerMethod {
     public static final int RAFT_DESCRIBE_SNAPSHOT = 19;
     /** From a member whose earlier files are retired from now on. */
     public static final int RAFT_SUCCESSION = 9;
+    /** How much a replica has left to load or apply. */
+    public static final int RAFT_BACKLOG = 8;
 
     /** To a group's leader, from a member that is about to stop while another is silent. */
     public static final int RAFT_SHRINK = 18;

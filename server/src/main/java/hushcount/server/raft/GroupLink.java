@@ -36,7 +36,8 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         SUCCESSION(PeerMethod.RAFT_SUCCESSION),
         STANDING(PeerMethod.RAFT_STANDING),
         OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT),
-        DESCRIBE_SNAPSHOT(PeerMethod.RAFT_DESCRIBE_SNAPSHOT);
+        DESCRIBE_SNAPSHOT(PeerMethod.RAFT_DESCRIBE_SNAPSHOT),
+        BACKLOG(PeerMethod.RAFT_BACKLOG);
 
         final int number;
 
@@ -82,6 +83,11 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
 
     CompletableFuture<SnapshotFacts> snapshotOf(String node) {
         return send(Method.DESCRIBE_SNAPSHOT, node, withNumber(0)).thenApply(SnapshotFacts::decode);
+    }
+
+    /** See {@link Backlog#weight}. */
+    CompletableFuture<Long> backlogOf(String node) {
+        return send(Method.BACKLOG, node, withNumber(0)).thenApply(reply -> new ByteReader(reply).readLong());
     }
 
     /** Tells a follower that the entries it needs are gone, and that it can copy this node's snapshot. */

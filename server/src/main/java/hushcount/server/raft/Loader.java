@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,16 +33,15 @@ final class Loader {
     private final EntryLog log;
     private final Health health;
     private final Signal progress;
-    private final boolean preferredLeader;
+    private final Supplier<Urgency> urgency;
 
-    private @Nullable Thread thread;
+    private volatile @Nullable Thread thread;
     private volatile Goal goal = Goal.NONE;
     private volatile boolean filesChecked;
 
     /**
      * @param progress is raised when an entry is passed, or the gate opens
-     * @param preferredLeader it loads before the node's other replicas. When all nodes start at once, each shard so gets
-     *     one deciding copy first.
+     * @param urgency of the load. An urgent one also gets its turn before the node's others.
      */
     Loader(
             ReplicaParts parts,
@@ -49,13 +49,13 @@ final class Loader {
             EntryLog log,
             Health health,
             Signal progress,
-            boolean preferredLeader) {
+            Supplier<Urgency> urgency) {
         this.parts = parts;
         this.driver = driver;
         this.log = log;
         this.health = health;
         this.progress = progress;
-        this.preferredLeader = preferredLeader;
+        this.urgency = urgency;
     }
 
     /** Whether it holds no state, and has found its files sound. */
@@ -99,14 +99,23 @@ final class Loader {
     void pause() throws InterruptedException {
         goal = Goal.NONE;
         progress.raise();
-        if (thread != null) {
-            thread.join();
+        Thread working = thread;
+        if (working != null) {
+            working.join();
             thread = null;
         }
     }
 
+    /** For any thread, since the loading one can be within one long restore. */
+    void followUrgency() {
+        Thread working = thread;
+        if (working != null) {
+            urgency.get().giveTo(working);
+        }
+    }
+
     private void start(Work work) {
-        thread = Urgency.BULK
+        Thread working = (goal == Goal.DECIDE ? urgency.get() : Urgency.BULK)
                 .daemons("raft-" + parts.link().groupId() + "-load")
                 .newThread(() -> {
                     try {
@@ -115,11 +124,11 @@ final class Loader {
                         health.fail(e);
                     }
                 });
-        thread.start();
+        thread = working;
+        working.start();
     }
 
     private void restoreAndReplay() throws IOException, InterruptedException {
-        (preferredLeader ? Urgency.VERDICT : Urgency.BULK).adopt();
         restoreInTurn();
         replay();
     }
@@ -141,7 +150,7 @@ final class Loader {
         Semaphore turns = parts.restoreTurns();
         int needed = parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES ? 1 : 0;
         while (goesOn()) {
-            if ((preferredLeader || needed == 0)
+            if ((urgency.get() != Urgency.BULK || needed == 0)
                     ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
                     : takeTurnIfNobodyWaits(turns)) {
                 try {

@@ -38,6 +38,8 @@ final class MachineDriver extends BaseStateMachine {
     interface Run {
         EntryLog log();
 
+        Backlog backlog();
+
         /** It has won an election, and passed every entry of earlier leaders. Must not block. */
         void elected();
 
@@ -156,7 +158,7 @@ final class MachineDriver extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         // An outline is not light: its entry is one of a backlog.
         int bytes = entry.getStateMachineLogEntry().getLogData().size();
-        (leads || !decides || (bytes > 0 && bytes <= LIGHT_ENTRY_BYTES) ? Urgency.VERDICT : Urgency.BULK).adopt();
+        (leads || !decides || (bytes > 0 && bytes <= LIGHT_ENTRY_BYTES) ? Urgency.VERDICT : run.backlog().urgency()).adopt();
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return DONE;
     }

@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import hushcount.env.Environment;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
+import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -226,6 +227,9 @@ final class RatisReplica implements Replica {
                 case DESCRIBE_SNAPSHOT ->
                     CompletableFuture.completedFuture(
                             parts.snapshotter().describe().encode());
+                case BACKLOG ->
+                    CompletableFuture.completedFuture(
+                            new ByteWriter().writeLong(run.backlog().weight()).toByteArray());
                 case OFFER_SNAPSHOT -> {
                     fetcher.offer(GroupLink.senderOf(request), GroupLink.numberOf(request));
                     yield CompletableFuture.completedFuture(new byte[0]);

@@ -45,6 +45,8 @@ final class RatisRun implements MachineDriver.Run {
     private final Inbox inbox;
     private final ReadBarriers barriers;
     private final Loader loader;
+    private final Backlog backlog;
+    private final ReplicatedMachine machine;
     private final Signal loaderMayGoOn = new Signal(Environment.SYSTEM);
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
@@ -52,12 +54,14 @@ final class RatisRun implements MachineDriver.Run {
     RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
         this.link = parts.link();
+        this.machine = machine;
         this.change = new MemberChange(link.tuning().patience());
         this.proposals = new Proposals(link, parts.pool(), health);
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
         List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
         boolean standsEarly = parts.gate().awaitsOnlySeed() && firstMembers.indexOf(link.self()) == 0;
+        this.backlog = new Backlog(parts, health, this, firstMembers.indexOf(link.self()) == 0);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(link.self()))
                 .setGroup(RaftGroup.valueOf(link.ratisId(), Membership.peers(firstMembers)))
@@ -77,8 +81,9 @@ final class RatisRun implements MachineDriver.Run {
         }
         this.inbox =
                 new Inbox(division, parts, health, timeouts, () -> standing().last());
-        this.loader = new Loader(parts, driver, log, health, loaderMayGoOn, firstMembers.indexOf(link.self()) == 0);
+        this.loader = new Loader(parts, driver, log, health, loaderMayGoOn, backlog::urgency);
         this.barriers = new ReadBarriers(this, link, parts.pool());
+        backlog.watch();
     }
 
     Inbox inbox() {
@@ -98,6 +103,16 @@ final class RatisRun implements MachineDriver.Run {
     @Override
     public void passed() {
         loaderMayGoOn.raise();
+    }
+
+    @Override
+    public Backlog backlog() {
+        return backlog;
+    }
+
+    /** Whether it is not to load, now or for lack of memory. */
+    boolean storesOnly() {
+        return machine.storesOnly();
     }
 
     Loader loader() {

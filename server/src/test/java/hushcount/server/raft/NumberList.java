@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A machine that lists the number at the start of each entry, and answers with its place in the list. */
 final class NumberList implements ReplicatedMachine {
@@ -20,6 +21,7 @@ final class NumberList implements ReplicatedMachine {
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean storesOnly;
     volatile boolean failsReads;
+    volatile @Nullable Thread restoring;
     volatile Remainder beforeWriting = Remainder.NONE;
     volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
 
@@ -66,6 +68,7 @@ final class NumberList implements ReplicatedMachine {
 
     @Override
     public void restore(Path directory) throws IOException {
+        restoring = Thread.currentThread();
         mayRestore.join();
         if (failsReads) {
             throw new DamagedFileException(directory, "it cannot be read");

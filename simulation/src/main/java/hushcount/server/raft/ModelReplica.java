@@ -145,6 +145,7 @@ final class ModelReplica implements Replica {
             case SUCCESSION -> {
                 return CompletableFuture.supplyAsync(() -> learn(Successions.one(sender, term)), process::spawn);
             }
+            case BACKLOG -> throw new UnsupportedOperationException("the model's loads have one urgency");
             case SHRINK -> voters.shrinkNow();
             case TAKE_OVER -> voter.takeOver(term);
             case OFFER_SNAPSHOT -> {
