@@ -15,7 +15,7 @@ final class Firewall implements AutoCloseable {
 
     Firewall() throws IOException {
         if (!hasOnlyLoopback()) {
-            throw new Failure("dropping calls takes root, and a network namespace of the checker's own");
+            throw new Failure("dropping calls takes a network of the checker's own: run it through bench/ordeals");
         }
         Disks.run("nft", "add table " + TABLE + " { chain calls { type filter hook output priority 0; }; }");
     }

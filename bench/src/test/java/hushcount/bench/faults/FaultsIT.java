@@ -7,6 +7,7 @@ import hushcount.fixtures.Prerequisite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,12 @@ class FaultsIT {
 
     @Test
     void theyHoldAcrossCutSlowAndLossyLinks(@TempDir Path work) throws IOException, InterruptedException {
+        assertThat(runInNamespaces(work, List.of(ROOT.resolve("bench/network-faults").toString(), "120")))
+                .contains("isolate", "deafen", "mute", "lose-packets", "slow-link");
+    }
+
+    /** Runs a script that must pass, and returns its output. */
+    static String runInNamespaces(Path work, List<String> command) throws IOException, InterruptedException {
         Prerequisite.require(
                 new ProcessBuilder("sh", "-c", "unshare --net sh -c 'nft list tables && tc qdisc' >/dev/null 2>&1")
                                 .start()
@@ -45,16 +52,13 @@ class FaultsIT {
                         == 0,
                 "root, iproute2 and nftables");
         Path log = work.resolve("log");
-        ProcessBuilder script = new ProcessBuilder(
-                        ROOT.resolve("bench/network-faults").toString(), "120")
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile());
+        ProcessBuilder script = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         script.environment().put("BUILT", "yes");
 
         int exitCode = script.start().waitFor();
 
         assertThat(exitCode).as(Files.readString(log)).isZero();
-        assertThat(Files.readString(log)).contains("isolate", "deafen", "mute", "lose-packets", "slow-link");
+        return Files.readString(log);
     }
 
     private static int check(String... options) {

@@ -3,12 +3,9 @@ package hushcount.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
-import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
-import hushcount.server.peer.Peers;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -49,7 +46,7 @@ class SlowVoteTest {
                 ratis.env(),
                 root,
                 (disk, peers, copier, tuning) ->
-                        ratis.hosts().start(disk, new SlowVotes(peers, slow, afterSync), copier, tuning));
+                        ratis.hosts().start(disk, new SlowAnswers(peers, this::isSlow, afterSync), copier, tuning));
         var group = new TestGroup(rig, members).startAll();
         group.assertNothingLost();
         slow.set(true);
@@ -57,28 +54,11 @@ class SlowVoteTest {
         return group.startAll();
     }
 
-    /** Holds back the answer to each real vote, as a slow sync does. */
-    private record SlowVotes(Peers peers, AtomicBoolean slow, Executor afterSync) implements Peers {
-        @Override
-        public String self() {
-            return peers.self();
-        }
-
-        @Override
-        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-            return peers.call(lane, node, method, request, timeout);
-        }
-
-        @Override
-        public void register(int method, RpcHandler handler) {
-            peers.register(method, request -> {
-                boolean held = slow.get()
-                        && method == PeerMethod.RAFT_VOTE
-                        && !GroupLink.parse(RequestVoteRequestProto.parser(), request, GroupLink.HEADER_BYTES)
-                                .getPreVote();
-                CompletableFuture<byte[]> answer = handler.handle(request);
-                return held ? answer.thenApplyAsync(bytes -> bytes, afterSync) : answer;
-            });
-        }
+    /** A real vote waits for a sync. */
+    private boolean isSlow(int method, byte[] request) {
+        return slow.get()
+                && method == PeerMethod.RAFT_VOTE
+                && !GroupLink.parse(RequestVoteRequestProto.parser(), request, GroupLink.HEADER_BYTES)
+                        .getPreVote();
     }
 }
