@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterRead {
     /** How long a long read waits for a node that still answers pings. Asking another too would double the work. */
-    private static final Duration PATIENCE = Duration.ofSeconds(8);
+    static final Duration PATIENCE = Duration.ofSeconds(8);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     private static final Duration RETRY_FOR = Duration.ofSeconds(2);

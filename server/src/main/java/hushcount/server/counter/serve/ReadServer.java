@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
@@ -44,6 +45,7 @@ public final class ReadServer implements AutoCloseable {
     private final ShardReleases releases;
     private final Queue small;
     private final Queue bulk;
+    private final ReadQueue bulkOrder;
 
     private record Queue(ExecutorService threads, Semaphore room) {
         Queue(Environment env, String name, Urgency urgency) {
@@ -62,6 +64,7 @@ public final class ReadServer implements AutoCloseable {
         releases = new ShardReleases(env.maxHeapBytes() / 8);
         small = new Queue(env, "counter-read", Urgency.RELEASE);
         bulk = new Queue(env, "counter-bulk-read", Urgency.VERDICT);
+        bulkOrder = new ReadQueue(env, bulk.threads());
         this.views = views;
         this.hasher = hasher;
         this.files = files;
@@ -80,22 +83,31 @@ public final class ReadServer implements AutoCloseable {
 
     private CompletableFuture<byte[]> handle(ReadRequest request) {
         Queue queue = request.quick() ? small : bulk;
+        long deadline = env.nanoTime() + request.timeout().toNanos();
+        Executor threads = request.quick() ? small.threads() : bulkOrder.forRead(minuteOf(request), deadline);
         int room = request.bulk() ? ROOM_OF_BULK_REQUEST : 1;
         if (!queue.room().tryAcquire(room)) {
             return CompletableFuture.failedFuture(new IllegalStateException("it has too many reads waiting"));
         }
-        long deadline = env.nanoTime() + request.timeout().toNanos();
         // A large read takes turns with others, a shard at a time. A small one is not worth a second thread.
         List<List<Part>> tasks = request.quick()
                 ? List.of(request.parts())
                 : request.parts().stream().map(List::of).toList();
         List<CompletableFuture<List<Optional<byte[]>>>> answers = tasks.stream()
-                .map(parts -> CompletableFuture.supplyAsync(() -> answer(request, parts, deadline), queue.threads()))
+                .map(parts -> CompletableFuture.supplyAsync(() -> answer(request, parts, deadline), threads))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> queue.room().release(room))
                 .thenApply(_ -> ReadRequest.encodeAnswers(
                         answers.stream().flatMap(task -> task.join().stream()).toList()));
+    }
+
+    /** A look-up may be of many minutes, and stands for the newest that it can show. */
+    private static int minuteOf(ReadRequest request) {
+        return request.scan() && !request.parts().isEmpty()
+                ? Minutes.firstOf(Minutes.day(request.proofMinute()))
+                        + Scan.decode(new ByteReader(request.parts().getFirst().question())).minute()
+                : request.proofMinute();
     }
 
     private List<Optional<byte[]>> answer(ReadRequest request, List<Part> parts, long deadlineNanos) {
