@@ -79,11 +79,8 @@ record Ordeal(Defect defect, Beside beside) {
         while (!over.isDone()) {
             stage.cluster().status().stream()
                     .flatMap(Ordeal::advice)
-                    .forEach(advice -> stage.world()
-                            .check(
-                                    !Advice.givesUpData(advice),
-                                    Promise.SOUND_ADVICE,
-                                    () -> advice));
+                    .forEach(advice ->
+                            stage.world().check(!Advice.givesUpData(advice), Promise.SOUND_ADVICE, () -> advice));
             stage.world().sleep(Duration.ofSeconds(1));
         }
     }

@@ -105,6 +105,7 @@ final class FaultOptions {
     @Option(
             names = "--ordeal-length",
             converter = Amounts.Length.class,
-            description = "How long a defect lasts at least. The default outlasts the minute after which a node is given up.")
+            description =
+                    "How long a defect lasts at least. The default outlasts the minute after which a node is given up.")
     Duration ordealLength = Duration.ofSeconds(80);
 }

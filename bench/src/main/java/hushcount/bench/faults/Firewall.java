@@ -21,8 +21,8 @@ final class Firewall implements AutoCloseable {
     }
 
     private static boolean hasOnlyLoopback() throws IOException {
- return NetworkInterface.networkInterfaces()
-                    .allMatch(card -> card.getName().equals("lo"));
+        return NetworkInterface.networkInterfaces()
+                .allMatch(card -> card.getName().equals("lo"));
     }
 
     /** The launcher under which a node's calls can be told from others'. */

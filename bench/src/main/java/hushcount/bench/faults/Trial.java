@@ -175,7 +175,8 @@ final class Trial implements AutoCloseable {
     }
 
     boolean expectRelease(int minute) {
-        return expect(History.startOf(minute) + " is published", () -> time.now().published() >= minute);
+        return expect(
+                History.startOf(minute) + " is published", () -> time.now().published() >= minute);
     }
 
     /** Gets every event a verdict, waits for their releases, and reads them all. Tells whether the cluster kept up. */

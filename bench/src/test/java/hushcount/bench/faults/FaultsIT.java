@@ -39,7 +39,8 @@ class FaultsIT {
 
     @Test
     void theyHoldAcrossCutSlowAndLossyLinks(@TempDir Path work) throws IOException, InterruptedException {
-        assertThat(runInNamespaces(work, List.of(ROOT.resolve("bench/network-faults").toString(), "120")))
+        assertThat(runInNamespaces(
+                        work, List.of(ROOT.resolve("bench/network-faults").toString(), "120")))
                 .contains("isolate", "deafen", "mute", "lose-packets", "slow-link");
     }
 
@@ -52,7 +53,8 @@ class FaultsIT {
                         == 0,
                 "root, iproute2 and nftables");
         Path log = work.resolve("log");
-        ProcessBuilder script = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+        ProcessBuilder script =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         script.environment().put("BUILT", "yes");
 
         int exitCode = script.start().waitFor();

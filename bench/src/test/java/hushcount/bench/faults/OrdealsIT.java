@@ -21,7 +21,8 @@ class OrdealsIT {
     /** The seed leaves the most time until midnight. */
     @Test
     void serviceGoesOnWhileADiskOrPortStaysFaulty() throws IOException, InterruptedException {
-        assertPasses("--seed=10", "--ordeals=DROPPED_DIALS+MIDNIGHT,FAILING_WRITES+RESTART,FAILING_READS,STUCK_NEWCOMER");
+        assertPasses(
+                "--seed=10", "--ordeals=DROPPED_DIALS+MIDNIGHT,FAILING_WRITES+RESTART,FAILING_READS,STUCK_NEWCOMER");
     }
 
     @Test

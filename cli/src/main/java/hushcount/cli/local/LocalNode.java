@@ -94,8 +94,10 @@ public final class LocalNode {
     public void startUnder(List<String> launcher) {
         requireStopped();
         FreePorts.require(address);
-        ProcessBuilder builder =
-                new ProcessBuilder(Stream.concat(launcher.stream(), command.stream()).toList()).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
+        ProcessBuilder builder = new ProcessBuilder(
+                        Stream.concat(launcher.stream(), command.stream()).toList())
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log().toFile()));
         try {
             process = builder.start();
         } catch (IOException e) {

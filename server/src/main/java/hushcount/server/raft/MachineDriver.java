@@ -158,7 +158,10 @@ final class MachineDriver extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         // An outline is not light: its entry is one of a backlog.
         int bytes = entry.getStateMachineLogEntry().getLogData().size();
-        (leads || !decides || (bytes > 0 && bytes <= LIGHT_ENTRY_BYTES) ? Urgency.VERDICT : run.backlog().urgency()).adopt();
+        (leads || !decides || (bytes > 0 && bytes <= LIGHT_ENTRY_BYTES)
+                        ? Urgency.VERDICT
+                        : run.backlog().urgency())
+                .adopt();
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return DONE;
     }

@@ -24,8 +24,8 @@ class StarvedGroupTest {
         var rig = new Rig(
                 ratis.env(),
                 root,
-                (disk, peers, copier, tuning) ->
-                        ratis.hosts().start(disk, new SlowAnswers(peers, (_, _) -> starved.get(), inTheEnd), copier, tuning));
+                (disk, peers, copier, tuning) -> ratis.hosts()
+                        .start(disk, new SlowAnswers(peers, (_, _) -> starved.get(), inTheEnd), copier, tuning));
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             Replica leader = group.node(group.leader()).replica();

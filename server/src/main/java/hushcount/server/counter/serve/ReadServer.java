@@ -106,7 +106,8 @@ public final class ReadServer implements AutoCloseable {
     private static int minuteOf(ReadRequest request) {
         return request.scan() && !request.parts().isEmpty()
                 ? Minutes.firstOf(Minutes.day(request.proofMinute()))
-                        + Scan.decode(new ByteReader(request.parts().getFirst().question())).minute()
+                        + Scan.decode(new ByteReader(request.parts().getFirst().question()))
+                                .minute()
                 : request.proofMinute();
     }
 

@@ -28,8 +28,8 @@ class ReadQueueTest implements Clock {
     void readsKeepTheirOrderWhileTheNodeKeepsUp() {
         List<Integer> done = new ArrayList<>();
         List<Integer> minutes = List.of(3, 1, 7, 5);
-        minutes.forEach(minute -> queue.forRead(minute, TIMEOUT_SECONDS * SECOND)
-                .execute(() -> {
+        minutes.forEach(
+                minute -> queue.forRead(minute, TIMEOUT_SECONDS * SECOND).execute(() -> {
                     nanos += SECOND;
                     done.add(minute);
                 }));
@@ -41,9 +41,11 @@ class ReadQueueTest implements Clock {
 
     @Test
     void theNewestMinuteCanBeReadUnderFourTimesTooMuchLoad() {
-        List<Integer> ofNewest = IntStream.range(0, READS).filter(read -> read % 5 == 0).boxed().toList();
+        List<Integer> ofNewest =
+                IntStream.range(0, READS).filter(read -> read % 5 == 0).boxed().toList();
 
-        assertThat(answeredOf(read -> ofNewest.contains(read) ? 1000 : read % 7)).containsAll(ofNewest);
+        assertThat(answeredOf(read -> ofNewest.contains(read) ? 1000 : read % 7))
+                .containsAll(ofNewest);
     }
 
     @Test
@@ -66,7 +68,10 @@ class ReadQueueTest implements Clock {
                 thread.remove().run();
             }
         }
-        return IntStream.range(0, READS).filter(read -> sharesDone[read] == SHARES).boxed().toList();
+        return IntStream.range(0, READS)
+                .filter(read -> sharesDone[read] == SHARES)
+                .boxed()
+                .toList();
     }
 
     private void submit(int read, int minute, int[] sharesDone) {
