@@ -17,6 +17,10 @@
 
 **Leads that were left as they are.** A storing copy must load for a member that is left out ([H26](H26.md)), and no live one was. A newcomer that is given up after 1.9 s keeps what it has copied.
 
-**Still open.** Nodes that are starved for a second elect anew. The stalls during moves for memory were not brought about.
+**Traced again** twice, with two nodes to a core and 1.2 million events a second for two minutes, more than they could take. There were 6 and 0 offers of the lead, nearly all in the nodes' first half minute,
+no member was left out, and no leader was lost. Leaders were lost 2 and 9 times while all nodes started again after a power cut, on a machine that others kept busy too.
 
-**Test.** `FileCopierTest.aPieceThatComesLateDoesNotCostTheWholeCopy`.
+**Still open.** Nodes that are starved for a second elect anew. Time-outs that grow after a false alarm would end that, but would also slow the next real failover, and were not tried.
+The stalls of 100 s were shards without a leader while all their nodes were up. That fits a load at the lowest priority, which [H20](H20.md) has mended, but they were not brought about.
+
+**Tests.** `FileCopierTest.aPieceThatComesLateDoesNotCostTheWholeCopy`. `StarvedGroupTest` is expected to fail.

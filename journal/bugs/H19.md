@@ -13,6 +13,6 @@ one that forgets after that hears of the term from the others. Ratis has no call
 
 **Cost.** After one slow vote, a split vote takes longer to repeat.
 
-**Still open.** The shards that had no leader for 12 to 38 s were, as far as is known, waiting for a load: see [H20](H20.md). The stall of 25 s left no logs.
+**Still open.** The shards that had no leader for 12 to 38 s were, as far as is known, waiting for a load, which had the lowest priority and is urgent now: see [H20](H20.md). The stall of 25 s left no logs.
 
 **Tests.** `SlowVoteTest` and `CanvassTest`.
