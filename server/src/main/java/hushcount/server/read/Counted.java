@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -14,12 +15,18 @@ public enum Counted {
 
     /** Listeners only if that holds on every day that is read. The key indexes are those of {@code shown}. */
     static Counted by(Release shown, Set<Integer> keyIndexes, List<Release> days) {
-        return days.stream()
-                        .allMatch(day -> keyIndexes.stream()
-                                .map(index -> day.parameters().capsOf(day.keys().keyIndex(index, shown.keys())))
-                                .allMatch(caps -> caps.perKey() == 1))
+        List<Set<String>> keys = keyIndexes.stream()
+                .map(index -> Set.copyOf(shown.keyFields().get(index)))
+                .toList();
+        return days.stream().allMatch(day -> keys.stream().allMatch(key -> countsListeners(day.parameters(), key)))
                 ? LISTENERS
                 : EVENTS;
+    }
+
+    /** A day that lacks the rollup gives a sum of tracks, which may have a listener several times. */
+    private static boolean countsListeners(Parameters day, Set<String> key) {
+        int index = day.indexOfKey(key);
+        return index >= 0 && day.capsOf(index).perKey() == 1;
     }
 
     public String word() {

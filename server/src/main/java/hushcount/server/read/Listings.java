@@ -9,6 +9,7 @@ import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.read.RowLayout.Extra;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -108,6 +109,14 @@ public final class Listings {
                             + ".");
         }
         Stop stop = new Stop(release, period);
+        Bridge bridge = new Bridge(stop, release.keys(), catalogue);
+        if (bridge.carries(filter.keyIndex()) && !groupBy.containsAll(bridge.columnsOf(filter.keyIndex()))) {
+            // A duet's change would count twice in one group.
+            throw new Refusal(
+                    400,
+                    "The period reaches back before the rollup %s began, so group_by must name %s."
+                            .formatted(fields, String.join(" and ", bridge.columnsOf(filter.keyIndex()))));
+        }
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
@@ -151,31 +160,56 @@ public final class Listings {
             return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false);
         }
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-        List<byte[]> keys = listedOnAnyDay(stop, selection, filter);
-        int atOnce = Math.ceilDiv(VALUES_AT_ONCE, stop.values());
-        return IntStream.iterate(0, from -> from < keys.size(), from -> from + atOnce)
-                .mapToObj(from -> keys.subList(from, Math.min(keys.size(), from + atOnce)))
+        Bridge bridge = new Bridge(stop, stop.release().keys(), catalogue);
+        return inRuns(listedOnAnyDay(stop, selection, filter, bridge), stop, bridge).stream()
                 .flatMap(some -> {
-                    Readings readings = new Readings(lookUp, room, List.of(stop), stop.release(), some, true);
-                    return readings.at(0).onClose(() -> room.reuse(readings.heapBytes()));
+                    RowReadings readings = new RowReadings(lookUp, room, catalogue, List.of(stop), some);
+                    return readings.all().onClose(() -> room.reuse(readings.heapBytes()));
                 });
     }
 
+    private static List<List<byte[]>> inRuns(List<byte[]> keys, Stop stop, Bridge bridge) {
+        List<List<byte[]>> runs = new ArrayList<>();
+        int atOnce = Math.ceilDiv(VALUES_AT_ONCE, stop.values());
+        for (int from = 0, to = 0; from < keys.size(); from = to) {
+            for (long parts = 0; to < keys.size() && parts < atOnce; ) {
+                parts += Math.max(1, bridge.partsOf(keys.get(to++)).count());
+            }
+            runs.add(keys.subList(from, to));
+        }
+        return runs;
+    }
+
     /** In the encoding of the stop's last day. Each day has its own index for the same key or rollup. */
-    private List<byte[]> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter) {
+    private List<byte[]> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter, Bridge bridge) {
         Release shown = stop.release();
-        Selection ofSameKey = new Selection(
-                Set.copyOf(shown.keyFields().get(filter.keyIndex())), selection.filters(), selection.search());
+        int keyIndex = filter.keyIndex();
+        Set<String> fields = Set.copyOf(shown.keyFields().get(keyIndex));
         SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        Consumer<byte[]> keep = key -> {
+            if (keys.add(key)) {
+                room.reserve(BYTES_PER_CANDIDATE + key.length);
+            }
+        };
         for (Span span : stop.spans()) {
-            DayKeys day = span.end().keys();
-            new Pages(span.end(), null, ofSameKey.in(day, catalogue)).forEachRemaining(reading -> {
-                if (keys.add(shown.keys().encode(filter.keyIndex(), day.decode(reading.key())))) {
-                    room.reserve(BYTES_PER_CANDIDATE + reading.key().length);
-                }
-            });
+            if (bridge.carries(keyIndex) && span.end().parameters().indexOfKey(fields) < 0) {
+                listedAt(span.end(), new Selection(bridge.itemFieldsOf(keyIndex), selection.filters(), ""))
+                        .flatMap(part -> bridge.wholesOf(part, keyIndex))
+                        .filter(key -> filter.matches(key, 0, key.length, catalogue))
+                        .forEach(keep);
+            } else {
+                listedAt(span.end(), new Selection(fields, selection.filters(), selection.search()))
+                        .map(values -> shown.keys().encode(keyIndex, values))
+                        .forEach(keep);
+            }
         }
         return List.copyOf(keys);
+    }
+
+    private Stream<Map<String, String>> listedAt(Release release, Selection selection) {
+        DayKeys day = release.keys();
+        return StreamSupport.stream(new Pages(release, null, selection.in(day, catalogue)), false)
+                .map(reading -> day.decode(reading.key()));
     }
 
     /** A key may lead over the whole period and on none of its days, so all are read. */
@@ -225,7 +259,7 @@ public final class Listings {
                 stop.release(),
                 Set.of(filter.keyIndex()),
                 extras,
-                stop.spans().stream().map(Span::end).toList());
+                Stop.daysOf(List.of(stop)));
     }
 
     private static Map<String, String> summary(Release release) {

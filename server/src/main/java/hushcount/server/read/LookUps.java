@@ -33,7 +33,7 @@ public final class LookUps {
     /** With a period, the row has the change over it too. A key that names the catalogue's columns gives its items' sum. */
     public Table one(Release release, @Nullable Period period, Map<String, String> key) {
         List<Stop> stop = List.of(new Stop(release, period));
-        return Naming.of(stop, catalogue).asksForSum(key, catalogue)
+        return Naming.ofTotals(stop, catalogue).asksForSum(key, catalogue)
                 ? many(release, period, KeyListBody.ofSum(key))
                 : rowsOfKey(stop, key);
     }
@@ -41,18 +41,17 @@ public final class LookUps {
     /** A row for each key or, if the body names groups, for each group in the order of its first key. */
     public Table many(Release release, @Nullable Period period, KeyListBody body) {
         Stop stop = new Stop(release, period);
-        KeyList keys = body.keysOf(release, Naming.of(List.of(stop), catalogue), catalogue, room);
-        Readings readings = read(List.of(stop), keys.encoded());
+        KeyList keys = body.keysOf(release, Naming.ofTotals(List.of(stop), catalogue), catalogue, room);
+        RowReadings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
-        Sum sum = new Sum(layout.figures(), stop);
-        readings.at(0).forEach(sum::add);
+        Sum sum = readings.sumOfAll(layout.figures(), 0);
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
         List<String> groupBy = body.groupBy();
         return details.addTo(
                 groupBy == null
-                        ? layout.table(summary, readings.at(0))
+                        ? layout.table(summary, readings.all())
                         : new Table(
                                 summary,
                                 Sum.columns(layout.figures(), groupBy),
@@ -61,7 +60,7 @@ public final class LookUps {
     }
 
     public Table series(Timeline timeline, Map<String, String> key) {
-        return Naming.of(timeline.stops(), catalogue).asksForSum(key, catalogue)
+        return Naming.ofTotals(timeline.stops(), catalogue).asksForSum(key, catalogue)
                 ? series(timeline, KeyListBody.ofSum(key))
                 : rowsOfKey(timeline.stops(), key);
     }
@@ -71,7 +70,7 @@ public final class LookUps {
         timeline.requireRoomFor(body.size());
         List<String> groupBy = body.groupBy();
         if (groupBy == null) {
-            Readings readings = stretch(timeline, timeline.stops(), body).readings;
+            RowReadings readings = stretch(timeline, timeline.stops(), body).readings;
             return details.addTo(readings.layout().table(Map.of(), readings.all()));
         }
         List<Stretch> stretches = namedAlike(timeline.stops()).stream()
@@ -97,7 +96,7 @@ public final class LookUps {
     }
 
     /** Some stops in a row, at which the same keys are read. */
-    private record Stretch(List<Stop> stops, List<Group> groups, Readings readings) {
+    private record Stretch(List<Stop> stops, List<Group> groups, RowReadings readings) {
         Stream<@Nullable Object[]> sums(FigureColumns figures) {
             return IntStream.range(0, stops.size() * groups.size()).mapToObj(row -> {
                 int stop = row / groups.size();
@@ -107,7 +106,7 @@ public final class LookUps {
     }
 
     private Stretch stretch(Timeline timeline, List<Stop> stops, KeyListBody body) {
-        KeyList keys = body.keysOf(stops.getFirst().release(), Naming.of(stops, catalogue), catalogue, room);
+        KeyList keys = body.keysOf(stops.getFirst().release(), Naming.ofTotals(stops, catalogue), catalogue, room);
         timeline.requireRoomFor(keys.encoded().size());
         return new Stretch(stops, keys.groups(), read(stops, keys.encoded()));
     }
@@ -117,7 +116,7 @@ public final class LookUps {
         List<List<Stop>> stretches = new ArrayList<>();
         Set<Set<String>> before = null;
         for (Stop stop : stops) {
-            Set<Set<String>> rollups = Naming.of(List.of(stop), catalogue).rollups();
+            Set<Set<String>> rollups = Naming.ofTotals(List.of(stop), catalogue).rollups();
             if (!rollups.equals(before)) {
                 stretches.add(new ArrayList<>());
             }
@@ -130,15 +129,15 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(period.end(), Naming.of(movers.stops(), catalogue), catalogue, room);
+        KeyList keys = body.keysOf(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings = new Readings(lookUp(), room, movers.stops(), period.end(), keys.encoded(), false);
         return details.addTo(movers.rank(readings, keys, body.groupBy()));
     }
 
     /** The keys are in the encoding of the first stop's day. */
-    private Readings read(List<Stop> stops, List<byte[]> keys) {
-        return new Readings(lookUp(), room, stops, stops.getFirst().release(), keys, true);
+    private RowReadings read(List<Stop> stops, List<byte[]> keys) {
+        return new RowReadings(lookUp(), room, catalogue, stops, keys);
     }
 
     private SteadyLookUp lookUp() {
@@ -146,15 +145,13 @@ public final class LookUps {
     }
 
     private Table rowsOfKey(List<Stop> stops, Map<String, String> key) {
-        Readings readings =
+        RowReadings readings =
                 read(stops, List.of(stops.getFirst().release().keys().encode(key)));
         return details.addTo(readings.layout().table(Map.of(), readings.all()));
     }
 
-    private static @Nullable Object[] sums(Readings readings, FigureColumns figures, int stop, Group group) {
-        Sum sum = new Sum(figures, readings.stop(stop));
-        group.keys().forEach(key -> sum.add(readings.at(stop, key)));
-        return sum.cells(group.labels());
+    private static @Nullable Object[] sums(RowReadings readings, FigureColumns figures, int stop, Group group) {
+        return readings.sum(figures, stop, group::keys).cells(group.labels());
     }
 
     private static @Nullable Object[] after(Stop stop, @Nullable Object[] cells) {

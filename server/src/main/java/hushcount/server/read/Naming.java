@@ -16,22 +16,34 @@ import java.util.stream.Collectors;
  * @param rollups those that all its days have, and that have a column's name
  */
 record Naming(Set<String> fields, Set<Set<String>> rollups) {
-    static Naming of(List<Stop> stops, Catalogue catalogue) {
-        Release last = stops.getLast().release();
+    static Naming ofTotals(List<Stop> stops, Catalogue catalogue) {
+        return of(stops.stream().map(Stop::release).toList(), catalogue);
+    }
+
+    static Naming ofChanges(List<Stop> stops, Catalogue catalogue) {
+        return of(Stop.daysOf(stops), catalogue);
+    }
+
+    private static Naming of(List<Release> days, Catalogue catalogue) {
+        Release last = days.getLast();
         Set<String> fields = new HashSet<>(last.parameters().fields());
         catalogue.columns().forEach(fields::remove);
         fields.addAll(last.keys().specs().getFirst().fields());
         Set<Set<String>> rollups = keysOf(last);
         rollups.removeIf(fields::containsAll);
-        stops.forEach(stop -> stop.spans().forEach(span -> rollups.retainAll(keysOf(span.end()))));
+        days.forEach(day -> rollups.retainAll(keysOf(day)));
         return new Naming(fields, rollups);
     }
 
-    /** The names that are key fields in a key which gives these, some of which may only be labels for its groups. */
+    /**
+     * The names that are key fields in a key which gives these, some of which may only be labels for its groups. A rollup cannot
+     * be divided by a name that the key lacks.
+     */
     Set<String> fieldsIn(Set<String> given, List<String> groupBy) {
         Set<String> all = new HashSet<>(fields);
         rollups.stream()
                 .filter(rollup -> given.containsAll(rollup)
+                        && given.containsAll(groupBy)
                         && given.stream()
                                 .allMatch(name ->
                                         rollup.contains(name) || (groupBy.contains(name) && !fields.contains(name))))

@@ -12,8 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Named keys at some stops. They are read in {@link Piece}s, and only their figures are kept. Stops and keys are given by their positions. */
 final class Readings {
@@ -106,10 +104,6 @@ final class Readings {
                 .toArray();
     }
 
-    Stop stop(int position) {
-        return stops.get(position).stop();
-    }
-
     /** What it has reserved. */
     long heapBytes() {
         return heapBytes;
@@ -126,28 +120,17 @@ final class Readings {
     }
 
     RowLayout layout() {
-        Set<Extra> extras = stops.getFirst().stop().period() != null
-                ? EnumSet.allOf(Extra.class)
-                : EnumSet.of(Extra.MINUTE, Extra.LISTED);
-        return new RowLayout(
-                shown,
-                keyIndexes(),
-                extras,
-                partsByDay.values().stream()
-                        .map(parts -> parts.getLast().span.end())
-                        .toList());
+        return layoutAt(stops.stream().map(StopFigures::stop).toList());
     }
 
-    Stream<Reading> at(int stop) {
-        return IntStream.range(0, keys()).mapToObj(key -> at(stop, key));
+    RowLayout layoutAt(List<Stop> answered) {
+        Set<Extra> extras = answered.getFirst().period() != null
+                ? EnumSet.allOf(Extra.class)
+                : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+        return new RowLayout(shown, keyIndexes(), extras, Stop.daysOf(answered));
     }
 
     Reading at(int stop, int key) {
         return stops.get(stop).reading(key, keys.get(key));
-    }
-
-    /** Each stop's in turn. */
-    Stream<Reading> all() {
-        return IntStream.range(0, stops.size() * keys()).mapToObj(row -> at(row / keys(), row % keys()));
     }
 }

@@ -13,6 +13,14 @@ record Stop(Release release, @Nullable Period period) {
         this(period.end(), period);
     }
 
+    /** The last release that is read of each stop's days, in order. */
+    static List<Release> daysOf(List<Stop> stops) {
+        return stops.stream()
+                .flatMap(stop -> stop.spans().stream())
+                .map(Span::end)
+                .toList();
+    }
+
     List<Span> spans() {
         return period == null ? List.of(new Span(null, release)) : period.spans();
     }

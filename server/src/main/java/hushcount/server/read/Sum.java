@@ -13,32 +13,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sum {
     /** With its place in a map. */
-    static final int HEAP_BYTES = 360;
+    static final int HEAP_BYTES = 384;
 
     private final FigureColumns figures;
     private final Stop stop;
     private final FigureSum totals = new FigureSum();
-    private final FigureSum changes = new FigureSum();
+    private Changes changes;
     private boolean hasKeys;
-    private boolean lacksChange;
-    private long rise;
 
     Sum(FigureColumns figures, Stop stop) {
         this.figures = figures;
         this.stop = stop;
+        changes = new Changes(stop);
     }
 
     void add(Reading reading) {
         totals.add(reading.total());
-        changes.add(reading.change());
+        changes.add(reading);
         hasKeys = true;
-        lacksChange |= reading.lacksChange();
-        rise += reading.rise();
+    }
+
+    void replace(Changes readApart) {
+        changes = readApart;
     }
 
     /** What it is ranked by: its keys' rises if it has a period, or else its count. */
     long size() {
-        return stop.period() == null ? totals.total(0).count().count() : rise;
+        return stop.period() == null ? totals.total(0).count().count() : changes.rise();
     }
 
     static List<Column> columns(FigureColumns figures, List<String> labels) {
@@ -59,7 +60,7 @@ final class Sum {
                 cells,
                 labels.size(),
                 isHidden ? null : totals.total(totals.figures()),
-                isHidden || lacksChange ? null : changes.total(changes.figures() * stop.values()),
+                isHidden ? null : changes.figure(),
                 stop.coverage());
         cells[cells.length - 1] = totals.figures();
         return cells;

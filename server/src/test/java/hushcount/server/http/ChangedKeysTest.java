@@ -2,7 +2,6 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
@@ -15,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 /** Reads that reach across a midnight at which the settings changed. */
 class ChangedKeysTest extends WithStagedNode {
     private static final List<String> KEY = List.of("track", "region");
+    private static final String ADA = "artist=Ada&region=US";
     private static final int YESTERDAY = 0;
     private static final int TODAY = 1;
 
@@ -96,9 +96,8 @@ class ChangedKeysTest extends WithStagedNode {
     void anArtistHasOneCountForAMinuteWhereverASeriesBegins() throws Exception {
         plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("artist", "region"), 0.2))));
         node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\n");
-        String ada = "artist=Ada&region=US";
 
-        JsonNode rows = node.get("/v1/series?from=2026-03-05T23:00:00Z&step=6h&" + ada)
+        JsonNode rows = node.get("/v1/series?from=2026-03-05T23:00:00Z&step=6h&" + ADA)
                 .json()
                 .required("rows");
         assertThat(rows.at("/0/count"))
@@ -106,23 +105,86 @@ class ChangedKeysTest extends WithStagedNode {
                         .json()
                         .required("count"));
         assertThat(rows.at("/1/count"))
-                .isEqualTo(node.get("/v1/counts?" + ada).json().required("count"));
-        assertThat(node.get("/v1/counts?since=330m&" + ada).json().required("change"))
+                .isEqualTo(node.get("/v1/counts?" + ADA).json().required("count"));
+        assertThat(node.get("/v1/counts?since=330m&" + ADA).json().required("change"))
                 .isEqualTo(node.get("/v1/counts?since=330m&" + HIT).json().required("change"));
-        assertThat(node.get("/v1/series?from=2026-03-05&per=1w&" + ada).status())
+        assertThat(node.get("/v1/series?from=2026-03-05&per=1w&" + ADA).status())
                 .isEqualTo(200);
         assertThat(groupsOf("{'track':'hit','region':'US'}")).containsExactly("Ada");
     }
 
     @Test
-    @KnownBug(ids = "A26", shownBy = "the count beside a change across the rollup's first midnight")
     void andWhateverPeriodIsAskedFor() throws Exception {
-        plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("artist", "region"), 0.2))));
-        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\n");
+        beginArtistRollupToday("hit,Ada,Low Tide");
+        JsonNode count = node.get("/v1/counts?" + ADA).json().required("count");
+        JsonNode ofTrack = node.get("/v1/counts?since=330m&" + HIT).json();
 
-        assertThat(node.get("/v1/counts?since=330m&artist=Ada&region=US").json().required("count"))
+        JsonNode row = node.get("/v1/counts?since=330m&" + ADA).json();
+        assertThat(row.required("count"))
                 .as("the count beside a change across the rollup's first midnight")
-                .isEqualTo(node.get("/v1/counts?artist=Ada&region=US").json().required("count"));
+                .isEqualTo(count)
+                .isNotEqualTo(ofTrack.required("count"));
+        assertThat(row.required("change")).isEqualTo(ofTrack.required("change"));
+        assertThat(node.get("/v1/series?from=2026-03-05&per=1w&" + ADA).json().at("/rows/0/count"))
+                .isEqualTo(count);
+        for (String groups : List.of("", "'group_by':['artist'],")) {
+            JsonNode answer = node.ask("/v1/counts", "{'since':'330m'," + groups + "'keys':[" + key("Ada") + "]}")
+                    .json();
+            for (JsonNode figures : List.of(answer.required("sum"), answer.at("/rows/0"))) {
+                assertThat(figures.required("count")).isEqualTo(count);
+                assertThat(figures.required("change")).isEqualTo(ofTrack.required("change"));
+            }
+        }
+    }
+
+    @Test
+    void aChangeFromBeforeTheRollupHasADuetOnceAndNoArtistWhomTheCatalogueLacks() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide\nhit,Bo,Low Tide");
+        String question = "{'since':'330m','keys':[" + key("Ada") + ",%s]}";
+
+        assertThat(node.ask("/v1/counts", question.formatted(key("Bo"))).json().at("/sum/change"))
+                .isEqualTo(node.get("/v1/counts?since=330m&" + HIT).json().required("change"));
+        JsonNode answer = node.ask("/v1/counts", question.formatted(key("Cy"))).json();
+        assertThat(answer.at("/rows/1/count").isNumber()).isTrue();
+        assertThat(answer.at("/rows/1/change").isNull()).isTrue();
+        assertThat(answer.at("/sum/change").isNull()).isTrue();
+    }
+
+    @Test
+    void anArtistsAlbumsAreSumsOfTracksBesideTheRollup() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide");
+
+        JsonNode row = node.ask("/v1/counts", "{'group_by':['album'],'keys':[" + key("Ada") + "]}")
+                .json()
+                .at("/rows/0");
+        assertThat(row.required("album").asString()).isEqualTo("Low Tide");
+        assertThat(row.required("count"))
+                .isEqualTo(node.get("/v1/counts?" + HIT).json().required("count"));
+    }
+
+    @Test
+    void aRollupsRisersReachBackBeforeItBegan() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide");
+        String risers = "/v1/risers?key=artist,region&since=330m&region=US";
+        JsonNode lookedUp = node.get("/v1/counts?since=330m&" + ADA).json();
+
+        for (String path : List.of(risers, risers + "&group_by=artist")) {
+            JsonNode first = node.get(path).json().at("/rows/0");
+            for (String column : List.of("artist", "count", "change")) {
+                assertThat(first.required(column)).isEqualTo(lookedUp.required(column));
+            }
+        }
+        assertThat(node.get(risers + "&artist=Bo").json().required("rows")).isEmpty();
+        assertThat(node.get(risers + "&group_by=region").refusal()).matches("400 .*must name artist.*");
+    }
+
+    private void beginArtistRollupToday(String catalogue) throws Exception {
+        plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("track"), 0.2), new KeySpec(List.of("artist", "region"), 0.2))));
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist,album\n" + catalogue + "\n");
+    }
+
+    private static String key(String artist) {
+        return "{'artist':'" + artist + "','region':'US'}";
     }
 
     @Test

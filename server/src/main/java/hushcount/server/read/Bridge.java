@@ -1,0 +1,80 @@
+package hushcount.server.read;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.server.catalogue.Catalogue;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Lets the catalogue's items stand in for a rollup such as {@code ["artist", "region"]}, over a period that reaches back before
+ * it began. Keys are in the encoding of {@code shown}.
+ */
+final class Bridge {
+    private final DayKeys shown;
+    private final Catalogue catalogue;
+    private final Naming ofTotal;
+    private final Set<Set<String>> rollups;
+
+    Bridge(Stop stop, DayKeys shown, Catalogue catalogue) {
+        this.shown = shown;
+        this.catalogue = catalogue;
+        ofTotal = Naming.ofTotals(List.of(stop), catalogue);
+        rollups = new HashSet<>(ofTotal.rollups());
+        rollups.removeAll(Naming.ofChanges(List.of(stop), catalogue).rollups());
+        rollups.removeIf(fields -> fields.contains(catalogue.field()));
+    }
+
+    boolean carries(int keyIndex) {
+        return !rollups.isEmpty()
+                && rollups.contains(Set.copyOf(shown.specs().get(keyIndex).fields()));
+    }
+
+    boolean carries(byte[] key) {
+        return carries(KeyCodec.keyIndex(key, 0));
+    }
+
+    /** A rollup's fields that are the catalogue's columns. */
+    List<String> columnsOf(int keyIndex) {
+        return shown.specs().get(keyIndex).fields().stream()
+                .filter(field -> !ofTotal.fields().contains(field))
+                .toList();
+    }
+
+    /** The fields of the keys that stand in for a rollup's. */
+    Set<String> itemFieldsOf(int keyIndex) {
+        Set<String> fields = new HashSet<>(shown.specs().get(keyIndex).fields());
+        columnsOf(keyIndex).forEach(fields::remove);
+        fields.add(catalogue.field());
+        return fields;
+    }
+
+    /** The keys whose changes add up to this one's: itself, unless it is carried. */
+    Stream<byte[]> partsOf(byte[] key) {
+        if (!carries(key)) {
+            return Stream.of(key);
+        }
+        int keyIndex = KeyCodec.keyIndex(key, 0);
+        int itemIndex = shown.keyIndex(itemFieldsOf(keyIndex));
+        Map<String, String> values = shown.decode(key);
+        Map<String, String> wanted = new HashMap<>(values);
+        wanted.keySet().retainAll(columnsOf(keyIndex));
+        return catalogue.itemsWith(wanted).map(item -> {
+            Map<String, String> part = new HashMap<>(values);
+            part.put(catalogue.field(), item);
+            return shown.encode(itemIndex, part);
+        });
+    }
+
+    /** A rollup's keys of which an item's key is a part. */
+    Stream<byte[]> wholesOf(Map<String, String> part, int keyIndex) {
+        List<String> fields = shown.specs().get(keyIndex).fields();
+        return new Details(catalogue)
+                .groupsOf(part, Map.of(), fields).stream()
+                        .filter(values -> !values.contains(""))
+                        .map(values -> KeyCodec.encode(keyIndex, values));
+    }
+}
