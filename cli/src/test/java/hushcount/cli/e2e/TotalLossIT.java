@@ -172,6 +172,13 @@ class TotalLossIT {
                             .required("epsilon")
                             .asDouble())
                     .isEqualTo(10);
+
+            Api analyst = drill.api(Role.ANALYST);
+            String week = "/v1/counts?since=7d&track=unplayed&region=US";
+            assertThat(analyst.get(week).status()).isEqualTo(503);
+            assertThat(drill.run("status").ok()).contains("2026-03-07", "admin give-up-days");
+            drill.run("admin", "give-up-days").ok();
+            drill.await("the week", () -> analyst.get(week).status() == 200);
         }
     }
 

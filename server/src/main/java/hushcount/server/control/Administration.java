@@ -205,7 +205,7 @@ record Administration(
         Map<String, Boolean> answer = Map.of("given_up", true);
         return state.schedule().lost().equals(LostDays.NONE)
                 ? unchanged(answer)
-                : new Decision(state.with(state.schedule().with(LostDays.NONE)), "give-up-days", answer);
+                : new Decision(state.with(state.schedule().withLostDaysGivenUp()), "give-up-days", answer);
     }
 
     private Decision declareLost(int id, String survivor) {

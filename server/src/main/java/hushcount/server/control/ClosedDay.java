@@ -3,6 +3,7 @@ package hushcount.server.control;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.view.Day;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Schedule;
 import java.util.Comparator;
@@ -58,9 +59,23 @@ record ClosedDay(Day day, int firstMinute) {
         // Emptied disks do not know when they began.
         boolean startsHistory = old.firstMinute() == 0 && days.getFirst().number() == day.number();
         int first = startsHistory ? firstMinute : Math.min(firstMinute, old.firstMinute());
+        Schedule next = retaining.schedule().withDays(first, days);
+        if (first != old.firstMinute()) {
+            int end = Math.max(old.lost().end(), Minutes.day(old.firstMinute()));
+            next = next.with(LostDays.between(firstDayOfHistory(old), end));
+        }
         // A cluster that was created again has only the shards that it began with.
-        return CounterPlanner.grow(retaining, day.counterShards())
-                .with(retaining.schedule().withDays(first, days));
+        return CounterPlanner.grow(retaining, day.counterShards()).with(next);
+    }
+
+    /** The restored budget tells it. Without that, only a day that began after its midnight does; else it is 0. */
+    private int firstDayOfHistory(Schedule old) {
+        int ofThis = firstMinute > Minutes.firstOf(day.number()) ? day.number() : 0;
+        return old.expired().stream()
+                .mapToInt(Schedule.Spending::firstDay)
+                .filter(spent -> spent <= day.number())
+                .min()
+                .orElse(ofThis);
     }
 
     private boolean hasReleasesOf(Day known) {

@@ -9,6 +9,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Schedule.Spending;
@@ -95,6 +96,7 @@ record ControllerBackup(
                 .merged()
                 .map(next::with)
                 .orElse(next);
+        next = withEarlierDaysInDoubt(next);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)
@@ -106,6 +108,18 @@ record ControllerBackup(
                                 wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
         Progress progress = mustEnd ? claimed.with(Progress.Hold.RESTORED) : claimed;
         return progress.equals(state.progress()) ? next : next.with(progress);
+    }
+
+    /** A cluster that was created again learns here that there were days before its own, which other files may hold. */
+    private ControllerState withEarlierDaysInDoubt(ControllerState state) {
+        Schedule old = state.schedule();
+        int own = Minutes.day(old.firstMinute());
+        int first = spending.stream().mapToInt(Spending::firstDay).min().orElse(own);
+        if (first >= Minutes.day(old.firstPossibleMinute())) {
+            return state;
+        }
+        int firstRetained = Math.max(old.firstRetainedDay(), Math.min(own, Retention.firstAdmittedDay(state)));
+        return state.with(old.with(old.lost().and(LostDays.between(first, own))).retainingFrom(firstRetained));
     }
 
     private Policy mergedPolicy(ControllerState state) {

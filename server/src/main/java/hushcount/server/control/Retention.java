@@ -32,12 +32,15 @@ final class Retention {
      */
     static boolean admits(ControllerState state, int day) {
         Schedule schedule = state.schedule();
-        int today = Minutes.day(state.progress().nextMinute()) - (Calendar.awaitsResumption(state) ? 1 : 0);
-        int ordered = state.policy().settings().retentionDays();
-        return ordered == FOR_EVER
-                || day >= today - ordered
+        return day >= firstAdmittedDay(state)
                 || (day >= schedule.firstRetainedDay()
                         && schedule.day(day).map(Day::closing).isPresent());
+    }
+
+    static int firstAdmittedDay(ControllerState state) {
+        int today = Minutes.day(state.progress().nextMinute()) - (Calendar.awaitsResumption(state) ? 1 : 0);
+        int ordered = state.policy().settings().retentionDays();
+        return ordered == FOR_EVER ? 0 : today - ordered;
     }
 
     /** Drops the plans and secrets of expired days, upon which the counters delete their files. */

@@ -36,16 +36,18 @@ public final class Period {
     }
 
     /**
-     * Empty if none of the minutes has a release.
+     * Empty if none of the minutes has a release. It is refused if a restore may yet add some.
      *
      * @param length of the period that was asked for, which may go on after the last minute
      */
     static Optional<Period> published(View view, int first, int last, int length) {
         List<Span> spans = new ArrayList<>(1);
         int firstDay = Math.max(
-                Minutes.day(Math.max(first, view.schedule().firstMinute())),
+                Minutes.day(Math.max(first, view.firstPossibleMinute())),
                 view.schedule().firstRetainedDay());
         for (int day = firstDay; day <= Minutes.day(last); day++) {
+            Releases.requireKnown(view, Math.max(first, Minutes.firstOf(day)));
+            Releases.requireKnown(view, Math.min(last, Minutes.lastOf(day)));
             Release.newestOf(view, day, last)
                     .filter(end -> end.minute() >= first)
                     .ifPresent(end -> spans.add(new Span(first > end.firstOfDay() ? first - 1 : null, end)));

@@ -73,8 +73,8 @@ public final class PrivacyReport {
         SpentBudget spent = view.schedule().spent();
         List<Integer> doubted = view.unrecordedDaysThrough(to).boxed().toList();
         int earliest = doubted.stream().reduce(spent.byDay().firstKey(), Math::min);
-        // Emptied disks do not know when they began.
-        int first = from == null ? earliest : view.schedule().firstMinute() == 0 ? from : Math.max(from, earliest);
+        // A cluster that lost every disk may not know when it began.
+        int first = from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
         List<String> unrecorded = IntStream.rangeClosed(first, to)
                 .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))
                 .mapToObj(Minutes::formatDay)
@@ -94,13 +94,16 @@ public final class PrivacyReport {
     private Day day(int number) {
         View view = releases.view();
         String subject = "The day " + Minutes.formatDay(number);
-        if (number < Minutes.day(view.schedule().firstMinute())) {
+        if (number < Minutes.day(view.firstPossibleMinute())) {
             throw Releases.refusal(Unreadable.NEVER, subject);
         }
         if (number < view.schedule().firstRetainedDay()) {
             throw Releases.refusal(Unreadable.PAST_RETENTION, subject);
         }
         Optional<Day> known = view.schedule().day(number);
+        if (known.isEmpty() && number < Minutes.day(view.progress().nextMinute())) {
+            Releases.requireKnown(view, Minutes.lastOf(number));
+        }
         return known.or(() -> releases.freshView().schedule().day(number))
                 .orElseThrow(() ->
                         new Refusal(404, subject + " has no plan. A day's plan is fixed an hour before it starts."));

@@ -113,6 +113,13 @@ public final class Releases {
         };
     }
 
+    /** Refuses a minute that may have been published, and be in a backup. */
+    static void requireKnown(View view, int minute) {
+        if (view.standing(minute) == Unreadable.UNKNOWN) {
+            throw new Refusal(503, UNSURE);
+        }
+    }
+
     static Refusal refusal(Unreadable why, String subject) {
         return switch (why) {
             case NOT_YET -> new Refusal(404, subject + " is not published yet.");

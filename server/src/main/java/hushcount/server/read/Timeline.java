@@ -6,7 +6,6 @@ import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor} its last minute. */
 public final class Timeline {
@@ -18,13 +17,16 @@ public final class Timeline {
     /** The published minutes among {@code from}, {@code from + step} and so on up to {@code to}. */
     public static Timeline stepping(View view, int from, int to, int step) {
         checkRange(view, from, to, step);
-        return new Timeline(
-                view,
-                from,
-                IntStream.iterate(from, minute -> minute <= to, minute -> minute + step)
-                        .filter(minute -> view.standing(minute) instanceof View.Published)
-                        .mapToObj(minute -> new Stop(Releases.in(view, minute), null))
-                        .toList());
+        List<Stop> stops = new ArrayList<>();
+        for (int point = 0; point <= (to - from) / step; point++) {
+            int minute = from + point * step;
+            if (view.standing(minute) instanceof View.Published day) {
+                stops.add(new Stop(new Release(view, day, minute), null));
+            } else {
+                Releases.requireKnown(view, minute);
+            }
+        }
+        return new Timeline(view, from, stops);
     }
 
     /** The end of each period from the one that holds {@code from}. The last ends at {@code to} or the newest release. */
@@ -59,7 +61,7 @@ public final class Timeline {
             throw new Refusal(
                     400, "A series has at most 400 days and 50,000 points. Give a shorter range or a larger step.");
         }
-        for (int end : new int[] {Math.clamp(view.schedule().firstMinute(), from, to), to}) {
+        for (int end : new int[] {Math.clamp(view.firstPossibleMinute(), from, to), to}) {
             if (view.standing(end) instanceof Unreadable why
                     && (why == Unreadable.PAST_RETENTION || why == Unreadable.UNKNOWN)) {
                 throw Releases.refusal(why, "The minute " + Minutes.format(end));

@@ -79,6 +79,19 @@ public record Schedule(
                 .reduce(Minutes.firstOf(day), Math::max);
     }
 
+    /** No earlier cluster published before it, as far as is known. It is 0 while nothing is. */
+    public int firstPossibleMinute() {
+        return !lost.equals(LostDays.NONE) && lost.first() < Minutes.day(firstMinute)
+                ? Minutes.firstOf(lost.first())
+                : firstMinute;
+    }
+
+    /** The next version, in which no day is in doubt. Those that are known to have run stay part of the history. */
+    public Schedule withLostDaysGivenUp() {
+        return withDays(lost.first() == 0 ? firstMinute : firstPossibleMinute(), days)
+                .with(LostDays.NONE);
+    }
+
     /** Files of earlier days are to be deleted. */
     public int firstStoredDay() {
         return days.isEmpty()

@@ -55,7 +55,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     /** A cluster that waits to begin may have an earlier one's releases restored. */
     public int firstPossibleMinute() {
-        return progress.holds(Progress.Hold.UNBEGUN) ? 0 : schedule.firstMinute();
+        return progress.holds(Progress.Hold.UNBEGUN) ? 0 : schedule.firstPossibleMinute();
     }
 
     private boolean mayBeRestored(int day) {

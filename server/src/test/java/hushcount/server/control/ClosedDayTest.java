@@ -2,22 +2,28 @@ package hushcount.server.control;
 
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Genesis;
+import hushcount.server.read.Period;
 import hushcount.server.read.Releases;
+import hushcount.server.read.Timeline;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The cluster begins on day 0 at 23:00. */
@@ -162,15 +168,95 @@ class ClosedDayTest {
     }
 
     @Test
-    @KnownBug(ids = "A20", shownBy = "a day before the oldest that was restored")
-    void aDayThatWasSaidToLieBeforeTheClusterStaysSo() {
+    void noDayThatMayYetBeRestoredIsSaidToLieBeforeTheCluster() {
         ClosedDay first = backUp(DAY);
         ClosedDay second = backUp(DAY + 1);
         recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
         restore(second);
-        View.Standing before = standing(LAST_OF_DAY);
+        assertThat(standing(LAST_OF_DAY))
+                .as("a day before the oldest that was restored")
+                .isEqualTo(Unreadable.UNKNOWN);
         restore(first);
-        assertThat(before).as("a day before the oldest that was restored").isNotEqualTo(Unreadable.NEVER);
+        assertThat(standing(FIRST_MINUTE - 1)).isEqualTo(Unreadable.NEVER);
+        assertThat(newestInDoubt()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theControllersFileTellsWhenTheLostClusterBegan(boolean disksWereEmptied) {
+        ClosedDay first = backUp(DAY);
+        ClosedDay second = backUp(DAY + 1);
+        ControllerBackup controller = backUpController();
+        recreateAt(Minutes.firstOf(DAY + 2) + 5, Settings.DEFAULT);
+        if (disksWereEmptied) {
+            cluster.state = Calendar.noticeRollback(cluster.state, now - 1, 0).orElseThrow();
+            abandon();
+        }
+        restore(controller);
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
+        restore(second);
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
+        assertThat(standing(Minutes.lastOf(DAY - 1))).isEqualTo(Unreadable.NEVER);
+        assertThat(newestInDoubt()).contains(DAY);
+        restore(first);
+        assertThat(newestInDoubt()).isEmpty();
+    }
+
+    @Test
+    void aRepeatedRestoreDoubtsNoDayThatWasGivenUp() {
+        publishThrough(LAST_OF_DAY);
+        ControllerBackup controller = backUpController();
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        restore(controller);
+        cluster.order(new AdminRequest.GiveUpDays());
+        restore(controller);
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.ABANDONED);
+    }
+
+    @Test
+    void daysPastTheRestoredRetentionAreNotInDoubt() {
+        publishThrough(LAST_OF_DAY);
+        ControllerBackup controller = backUpController();
+        recreateAt(Minutes.firstOf(DAY + 3), retaining(2));
+        restore(controller);
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.PAST_RETENTION);
+        assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.UNKNOWN);
+    }
+
+    @Test
+    void noPeriodOrSeriesPassesOverADayInDoubt() {
+        ClosedDay first = backUp(DAY);
+        ClosedDay second = backUp(DAY + 1);
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        int latest = now;
+        publishThrough(latest);
+        restore(first);
+        List<ThrowingCallable> reads = List.of(
+                () -> Period.ofLength(7 * Minutes.PER_DAY, Releases.in(cluster.state.view(), latest)),
+                () -> Timeline.stepping(cluster.state.view(), FIRST_MINUTE, latest, 60));
+        for (ThrowingCallable read : reads) {
+            assertThatThrownBy(read)
+                    .isInstanceOfSatisfying(
+                            Refusal.class,
+                            refusal -> assertThat(refusal.status()).isEqualTo(503));
+        }
+        restore(second);
+        reads.forEach(read -> assertThatCode(read).doesNotThrowAnyException());
+    }
+
+    private ControllerBackup backUpController() {
+        return ControllerBackup.of(cluster.state, genesis(Settings.DEFAULT), Minutes.startMillis(now));
+    }
+
+    private void restore(ControllerBackup backup) {
+        cluster.commit(backup.restoreInto(cluster.state, Minutes.startMillis(now), null));
+        assertThat(backup.restoreInto(cluster.state, Minutes.startMillis(now), null))
+                .isEqualTo(cluster.state);
+    }
+
+    private Genesis genesis(Settings settings) {
+        var topology = cluster.state.topology();
+        return Genesis.create(topology.roster().nodes(), settings, topology.tokens(), Minutes.startMillis(now));
     }
 
     private Optional<Integer> newestInDoubt() {
@@ -201,9 +287,7 @@ class ClosedDayTest {
     private void recreateAt(int minute, Settings settings) {
         now = minute;
         long millis = Minutes.startMillis(minute);
-        var topology = cluster.state.topology();
-        cluster.state =
-                Calendar.create(Genesis.create(topology.roster().nodes(), settings, topology.tokens(), millis), millis);
+        cluster.state = Calendar.create(genesis(settings), millis);
         cluster.freeze(millis);
     }
 
