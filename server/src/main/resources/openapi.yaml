@@ -647,12 +647,13 @@ components:
         oldest_report_seconds: {description: How old the news of some node may be., type: [number, "null"]}
         withheld:
           type: [object, "null"]
-          required: [minute, reason, shards, remedy]
+          required: [minute, reason, shards, remedy, halted]
           properties:
             minute: {$ref: "#/components/schemas/Time"}
             reason: {type: string}
             shards: {type: array, items: {type: string}}
             remedy: {type: string}
+            halted: {description: Whether events are refused too., type: boolean}
         nodes: {type: array, items: {type: object, required: [id, state, version]}}
         problems: {type: array, items: {type: string}}
     Verdicts:

@@ -1,10 +1,15 @@
 package hushcount.cli.local;
 
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.CreationOptions;
 import hushcount.cli.setup.Hosts;
+import hushcount.formats.Json;
+import hushcount.server.admin.Status;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +30,8 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class UpCommand implements Callable<Integer> {
     private static final int DEFAULT_NODES = 3;
+    private static final int UNAUTHORIZED = 401;
+    private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(1);
 
     /** Resuming a large day takes as long as it takes, and giving up would only start it over. */
     private static final Duration START_PATIENCE = Duration.ofDays(1);
@@ -63,11 +70,38 @@ public final class UpCommand implements Callable<Integer> {
             for (LocalNode node : cluster.nodes()) {
                 System.out.printf("%s  %s  pid %d  log %s%n", node.id(), node.url(), node.pid(), node.log());
             }
-            System.out.printf("Serving. Tokens are in %s. Ctrl-C stops the cluster.%n", cluster.file());
             cluster.reportExits(System.err::println);
+            awaitEndOfHalt(cluster.api(Role.OPERATOR));
+            System.out.printf("Serving. Tokens are in %s. Ctrl-C stops the cluster.%n", cluster.file());
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    /** The nodes of a halted cluster are ready, since its operator needs them. */
+    private static void awaitEndOfHalt(Api operator) {
+        Status.Withheld told = null;
+        while (true) {
+            try {
+                Api.Response answer = operator.get("/v1/status");
+                // The folder's token may be a revoked one.
+                if (answer.status() == UNAUTHORIZED) {
+                    return;
+                }
+                Status.Withheld halt =
+                        Json.MAPPER.treeToValue(answer.require(), Status.class).withheld();
+                if (halt == null || !halt.halted()) {
+                    return;
+                }
+                if (!halt.equals(told)) {
+                    System.out.printf("The nodes run, but take no events yet. %s %s%n", halt.reason(), halt.remedy());
+                }
+                told = halt;
+            } catch (Failure noControllerJustNow) {
+                // It is asked again.
+            }
+            Deadline.sleep(BETWEEN_QUESTIONS);
+        }
     }
 
     private void explainResuming(Genesis genesis, Settings settings) {

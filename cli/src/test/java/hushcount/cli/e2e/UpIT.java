@@ -144,6 +144,21 @@ class UpIT {
     }
 
     @Test
+    void aCopyOfAnUnusedFolderIsNotSaidToServeBeforeItDoes() {
+        Cli cli = Cli.in(work).with("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START);
+        cli.run("init", "--dir", "original", "--hosts", "127.0.0.1:" + FreePorts.find(1))
+                .ok();
+        new Cli(Path.of("cp"), work, Map.of()).run("-a", "original", "copy").ok();
+        try (Cli.Run up = cli.start("up", "--dir", "copy")) {
+            up.await(() -> up.out().contains("Serving") || up.out().contains("take no events"));
+            assertThat(up.out()).contains("admin begin --first-start").doesNotContain("Serving");
+            cli.run("admin", "begin", "--first-start", "--dir", "copy").ok();
+            up.await(() -> up.out().contains("Serving"));
+            cli.run("status", "--wait", "100s", "--dir", "copy").ok();
+        }
+    }
+
+    @Test
     void aClusterThatCannotWorkIsNotCreated() throws IOException {
         Cli cli = Cli.in(work);
         int port = FreePorts.find(3);

@@ -1,5 +1,7 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -80,8 +82,16 @@ public record Status(
                 newProblems);
     }
 
-    /** Shards are named like "ledger 4" and "counter 17". */
-    public record Withheld(Instant minute, String reason, List<String> shards, String remedy) {}
+    /**
+     * @param shards named like "ledger 4" and "counter 17"
+     * @param halted whether events are refused too, until the remedy is applied; 2.0.0 does not say
+     */
+    public record Withheld(
+            Instant minute,
+            String reason,
+            List<String> shards,
+            String remedy,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean halted) {}
 
     /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining, gone (also with a failed disk) or unknown (it has had no time to report). Only a node that reports has a version. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
