@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The ids and ports that an order chose for new nodes. They are noted before the cluster hears of them, so that the same
@@ -25,14 +26,24 @@ record Joining(List<String> order, List<NodeAddress> nodes, int added) {
                 .findFirst();
     }
 
-    /** Whether a later order has given one of its ids or ports to another node. */
-    boolean clashesWith(List<NodeAddress> members) {
-        return nodes.stream()
-                .filter(node -> !members.contains(node))
-                .anyMatch(node -> members.stream()
+    /**
+     * The first of its nodes that still stand: up to one that was removed, or whose id or ports a later order has given to
+     * another. Those that an unfinished order has added stand in any case.
+     */
+    List<NodeAddress> standing(List<NodeAddress> members, Set<String> removed) {
+        int kept = added < nodes.size() ? added : 0;
+        while (kept < nodes.size() && !removed.contains(nodes.get(kept).id()) && !clashes(nodes.get(kept), members)) {
+            kept++;
+        }
+        return nodes.subList(0, kept);
+    }
+
+    private static boolean clashes(NodeAddress node, List<NodeAddress> members) {
+        return !members.contains(node)
+                && members.stream()
                         .anyMatch(member -> member.id().equals(node.id())
                                 ? !Hosts.overlap(member, node)
-                                : Hosts.overlap(member, node)));
+                                : Hosts.overlap(member, node));
     }
 
     void forget(ClusterDirectory directory) throws IOException {

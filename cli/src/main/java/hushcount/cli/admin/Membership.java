@@ -53,12 +53,10 @@ final class Membership {
         List<String> order = Stream.concat(Stream.of(purpose, Objects.toString(chosenId, "")), hosts.stream())
                 .toList();
         Set<String> removed = api.removedNodes();
-        Joining begun = Joining.find(order, directory)
-                .filter(noted -> !noted.clashesWith(members))
-                .filter(noted -> noted.nodes().stream().noneMatch(node -> removed.contains(node.id())))
-                .orElse(null);
-        List<NodeAddress> nodes = begun == null ? plan(hosts, chosenId, directory, removed) : begun.nodes();
-        for (int added = begun == null ? 0 : begun.added(); added < nodes.size(); added++) {
+        Joining begun = Joining.find(order, directory).orElse(new Joining(order, List.of(), 0));
+        List<NodeAddress> kept = begun.standing(members, removed);
+        List<NodeAddress> nodes = plan(hosts, kept, chosenId, directory, removed);
+        for (int added = Math.min(begun.added(), kept.size()); added < nodes.size(); added++) {
             new Joining(order, nodes, added).save(directory);
             admit(nodes.get(added), directory);
         }
@@ -67,8 +65,9 @@ final class Membership {
         return done;
     }
 
+    /** A node for each host. Those of the first hosts are given. */
     private List<NodeAddress> plan(
-            List<String> hosts, @Nullable String chosenId, ClusterDirectory directory, Set<String> removed)
+            List<String> hosts, List<NodeAddress> kept, @Nullable String chosenId, ClusterDirectory directory, Set<String> removed)
             throws IOException {
         List<String> named = hosts.stream().filter(host -> !host.isBlank()).toList();
         if (named.isEmpty() || (chosenId != null && named.size() > 1)) {
@@ -78,8 +77,9 @@ final class Membership {
         // Leaving out a member of this id lets its folder be written again.
         List<NodeAddress> planned = new ArrayList<>(othersThan(chosenId));
         int firstNew = planned.size();
-        int number = highestNumber(directory, removed);
-        for (String host : named) {
+        planned.addAll(kept);
+        int number = highestNumber(planned, directory, removed);
+        for (String host : named.subList(kept.size(), named.size())) {
             NodeAddress node = Hosts.parse(chosenId == null ? "n" + ++number : chosenId, host, planned);
             if (Files.exists(directory.node(node.id()).config())) {
                 throw new Failure(directory.node(node.id()).root() + " holds a node already. Give another --id.");
@@ -152,10 +152,10 @@ final class Membership {
         new Renewal(directory(), members).renew(named);
     }
 
-    private int highestNumber(ClusterDirectory directory, Set<String> removed) throws IOException {
+    private static int highestNumber(List<NodeAddress> nodes, ClusterDirectory directory, Set<String> removed) throws IOException {
         Stream<String> folders = directory.nodes().stream()
                 .map(node -> String.valueOf(node.root().getFileName()));
-        return Stream.of(members.stream().map(NodeAddress::id), folders, removed.stream())
+        return Stream.of(nodes.stream().map(NodeAddress::id), folders, removed.stream())
                 .flatMap(ids -> ids)
                 .filter(id -> id.matches("n\\d{1,8}"))
                 .mapToInt(id -> Integer.parseInt(id.substring(1)))

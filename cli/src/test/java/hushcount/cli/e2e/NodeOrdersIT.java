@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
@@ -59,6 +60,26 @@ class NodeOrdersIT {
             cli.run("admin", "add-node", "127.0.0.1", "--dir", "c").ok();
             cli.run(replace).ok();
             assertThat(ids(cluster)).containsExactly("n1", "n2", "n3", "n4", "n5", "n6");
+        }
+    }
+
+    @Test
+    void anOrderForSeveralHostsIsFinishedAfterAnotherHasTakenItsIds() throws IOException {
+        Cli cli = Cli.in(work);
+        ClusterDirectory folder = new ClusterDirectory(work.resolve("c"));
+        try (LocalCluster cluster = start(folder, 1)) {
+            Object[] addThree = {"admin", "add-node", "127.0.0.1", "127.0.0.1", "127.0.0.1", "--dir", "c"};
+            Path obstacle = Files.createFile(
+                    Files.createDirectories(folder.node("n3").root()).resolve("tls"));
+            cli.run(addThree).failsWith("tls");
+            Files.delete(obstacle);
+            cli.run("admin", "add-node", "127.0.0.1:" + FreePorts.find(1), "--dir", "c")
+                    .ok();
+
+            cli.run(addThree).ok();
+            assertThat(ids(cluster))
+                    .containsExactly("n1", "n2", "n3", "n4", "n5")
+                    .allSatisfy(id -> assertThat(folder.node(id).config()).exists());
         }
     }
 
