@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -81,20 +80,22 @@ record Backup(BackupFolder backups, Api api) {
         if (releases == null) {
             throw new Failure("it is not a closed day of this cluster");
         }
-        int shards = contents.counterShardsOf(folder.day());
+        boolean unchecked = Files.exists(folder.path()) && folder.manifest().isEmpty();
+        return update(unchecked ? folder.secondCopy() : folder, contents.counterShardsOf(folder.day()), releases);
+    }
+
+    private boolean update(DayFolder folder, int shards, String releases) throws IOException {
         if (!Files.exists(folder.path())) {
             add(folder, shards, releases);
             return true;
         }
-        Optional<Manifest> manifest = folder.manifest();
-        if (manifest.isEmpty()) {
-            return fillHoles(folder, shards);
-        }
-        if (!releases.equals(manifest.get().releases())) {
+        Manifest manifest = folder.manifest()
+                .orElseThrow(() -> new Failure(folder.path() + " has no manifest. Move it elsewhere, and back up again."));
+        if (!releases.equals(manifest.releases())) {
             throw new Failure(folder.path() + " holds other releases than the cluster has. Restore the day if the"
                     + " cluster has lost its end. Otherwise move that folder elsewhere, and back up again.");
         }
-        return mend(folder, shards, manifest.get());
+        return mend(folder, shards, manifest);
     }
 
     private void add(DayFolder folder, int shards, String releases) throws IOException {
@@ -130,17 +131,6 @@ record Backup(BackupFolder backups, Api api) {
         checksums.put(nameOf(folder.parity()), write(folder.parity(), out -> Parity.write(files, parityBytes, out)));
         folder.write(new Manifest(Manifest.VERSION, manifest.releases(), checksums));
         return true;
-    }
-
-    /** Without a manifest the files that are there may hold releases that the cluster has lost, so they stay. */
-    private boolean fillHoles(DayFolder folder, int shards) throws IOException {
-        List<Path> missing = folder.planAndShards(shards).stream()
-                .filter(file -> !Files.exists(file))
-                .toList();
-        for (Path file : missing) {
-            fetch(file);
-        }
-        return !missing.isEmpty();
     }
 
     private Checksum fetch(Path file) throws IOException {

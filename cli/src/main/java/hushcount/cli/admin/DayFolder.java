@@ -44,6 +44,14 @@ record DayFolder(LocalDate day, Path path) {
         return String.valueOf(file.getFileName());
     }
 
+    /**
+     * Where a day without a manifest is saved again. Its own files stay, since they may hold releases that the cluster has
+     * lost.
+     */
+    DayFolder secondCopy() {
+        return new DayFolder(day, path.resolve("checked"));
+    }
+
     Path plan() {
         return path.resolve(day + ".plan");
     }

@@ -132,13 +132,18 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         return true;
     }
 
-    /** The cluster's answer to a file of a day, which is rebuilt if it is damaged. Fails if that does not help. */
+    /** The cluster's answer to a file of a day, which is replaced or rebuilt if it is damaged. Fails if that does not help. */
     private Api.Response send(DayFolder folder, Path file) throws IOException {
         try {
             return sendSound(nameOf(file), file);
         } catch (Failure damage) {
             if (damage.mayPass()) {
                 throw damage;
+            }
+            DayFolder second = folder.secondCopy();
+            if (Files.exists(second.path())) {
+                System.err.println(damage.getMessage() + " Taking the file in " + second.path() + ".");
+                return send(second, second.path().resolve(nameOf(file)));
             }
             Path rebuilt = Files.createTempFile("hushcount-restore", "");
             try {

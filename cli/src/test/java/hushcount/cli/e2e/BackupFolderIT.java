@@ -99,6 +99,20 @@ class BackupFolderIT {
     }
 
     @Test
+    void aDamagedDayWithoutAManifestIsSavedAgainAndNotReplaced() throws IOException {
+        run("backup").ok();
+        Files.delete(file("manifest.json"));
+        Files.delete(file(DAY + ".parity"));
+        for (String name : List.of(PLAN, SHARDS.get(0), SHARDS.get(1))) {
+            Files.writeString(file(name), "rot");
+        }
+        assertThat(run("backup").ok()).contains(DAY + " is backed up");
+        assertThat(run("backup").ok()).contains("is up to date");
+        assertThat(file(PLAN)).hasContent("rot");
+        assertRestoresWhole();
+    }
+
+    @Test
     void aDayWithOtherReleasesIsNeitherReplacedNorCalledUpToDate() throws IOException {
         run("backup").ok();
         Files.writeString(file(SHARDS.get(0)), "kept");
