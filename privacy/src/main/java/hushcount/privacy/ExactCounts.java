@@ -11,6 +11,9 @@ public final class ExactCounts {
     /** So it is for minutes this close together, such as a minute and its anchor. */
     private static final int SERIES_SPAN = 32;
 
+    /** And under this many salts, since each value by itself would go through them all. */
+    private static final int SERIES_SALTS = 64;
+
     private final long[] counts;
 
     /** Keeps the array. */
@@ -32,7 +35,7 @@ public final class ExactCounts {
         long[] published = new long[minutes.length];
         int first = minutes[0];
         int last = minutes[minutes.length - 1];
-        if (minutes.length < SERIES_MINUTES && last - first >= SERIES_SPAN) {
+        if (minutes.length < SERIES_MINUTES && last - first >= SERIES_SPAN && publisher.salts().count() < SERIES_SALTS) {
             for (int i = 0; i < minutes.length; i++) {
                 published[i] = publish(index + i, publisher, key, 0, key.length, minutes[i]);
             }

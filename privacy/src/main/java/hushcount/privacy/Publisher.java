@@ -53,6 +53,10 @@ public final class Publisher {
         return this;
     }
 
+    Salts salts() {
+        return salts;
+    }
+
     /** The published count of any key, played or not. */
     public long publish(byte[] key, int offset, int length, int minute, long exactCount) {
         deriveNoise(key, offset, length, minute, minute);

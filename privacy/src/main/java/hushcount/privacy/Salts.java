@@ -51,6 +51,11 @@ public final class Salts {
         return seed != 0 && seed != lastSeed;
     }
 
+    /** Each adds to the work of every later value. */
+    public int count() {
+        return values.length;
+    }
+
     /** The salt of a run of minutes, of which the first is number 0. */
     long value(int run) {
         return values[run];

@@ -49,7 +49,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     static final int DAY = 20_500;
     static final int MIDNIGHT = Minutes.firstOf(DAY);
     private static final HashKey KEY = new HashKey(1, 2);
-    private static final Genesis GENESIS =
+    static final Genesis GENESIS =
             new Genesis("test", KEY, KEY, KEY, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L);
 
     final ScriptedLedgers ledgers = new ScriptedLedgers(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Reads published counts from whichever copies can prove that they hold them. Minutes count from the epoch, and must
  * lie in the given day, at or before its proof. Keys are in {@code KeyCodec}'s encoding.
  *
- * <p>No method blocks. An answer is whole, or its future fails within seconds with {@link UnavailableException}.
+ * <p>No method blocks. An answer is whole, or its future fails with {@link UnavailableException}: within seconds, unless it is large and its day has many salts.
  * Stages of the futures must not block.
  */
 public interface CounterReader {

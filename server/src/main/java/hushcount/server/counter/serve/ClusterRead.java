@@ -70,7 +70,7 @@ final class ClusterRead {
         whole.parts().forEach(part -> wanted.put(part.shard(), new Wanted(part)));
     }
 
-    /** The answers by shard. Called once. */
+    /** The answers by shard, or else a {@link SlowDayException}. Called once. */
     CompletableFuture<Map<Integer, byte[]>> gather() {
         tick();
         return result;
@@ -146,12 +146,14 @@ final class ClusterRead {
     }
 
     private void send(String node, List<Part> parts) {
-        ReadRequest request = new ReadRequest(whole.scan(), whole.bulk(), whole.proofMinute(), parts);
+        ReadRequest request = whole.ofOnly(parts);
         Peers.Lane lane = whole.bulk() ? Peers.Lane.FILES : Peers.Lane.READS;
         var _ = peers.call(lane, node, PeerMethod.READ_COUNTS, request.encode(), whole.timeout())
                 .thenApply(request::decodeAnswers)
                 .whenComplete((found, failure) -> {
-                    if (failure == null) {
+                    if (failure != null && failure.getCause() instanceof SlowDayException slow) {
+                        result.completeExceptionally(slow);
+                    } else if (failure == null) {
                         preference.trust(node);
                     } else {
                         preference.avoid(node);

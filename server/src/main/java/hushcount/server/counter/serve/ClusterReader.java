@@ -189,7 +189,11 @@ public final class ClusterReader implements CounterReader {
     }
 
     private CompletableFuture<Map<Integer, byte[]>> gather(Topology topology, ReadRequest request, Duration hedge) {
-        return new ClusterRead(env, peers, preference, topology, request, hedge).gather();
+        return new ClusterRead(env, peers, preference, topology, request, hedge)
+                .gather()
+                .exceptionallyCompose(failure -> failure instanceof SlowDayException slow
+                        ? gather(topology, request.slowedBy(slow.slowdown), hedge)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private static Part part(Publication proof, int shard, byte[] question) {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.privacy.Salts;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
@@ -8,13 +9,24 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One node's share of a read. Its answer has, for each part in turn, a flag and then that shard's answer if it gave one.
+ * One node's share of a read. Its answer is either a slowdown to ask again with, or has, for each part in turn, a flag and then
+ * that shard's answer if it gave one.
  *
  * @param bulk whether it or its answer is large, and so must not queue in front of small reads
  * @param proofMinute a published minute, at which each part gives its shard's digest
+ * @param slowdown how many times the usual time the asker waits
  */
-record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts) {
+record ReadRequest(boolean scan, boolean bulk, int proofMinute, int slowdown, List<Part> parts) {
     private static final int VERSION = 1;
+
+    /** So many salts cost a key about as much as all other work on it. */
+    private static final int SALTS_PER_SLOWDOWN = 16;
+
+    private static final int WAITS_LONG_ENOUGH = 0;
+
+    ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts) {
+        this(scan, bulk, proofMinute, 1, parts);
+    }
 
     /** @param question a {@link Scan} or a {@link LookUp} */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -26,12 +38,28 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts
     }
 
     Duration timeout() {
-        return Duration.ofSeconds(quick() ? 4 : 20);
+        return Duration.ofSeconds(quick() ? 4 : 20L * slowdown);
+    }
+
+    /** Throws {@link SlowDayException}. A small look-up ends in time under any salts. */
+    void requireTimeFor(Salts salts) {
+        int needed = 1 + salts.count() / SALTS_PER_SLOWDOWN;
+        if (!quick() && needed > slowdown) {
+            throw new SlowDayException(needed);
+        }
+    }
+
+    ReadRequest slowedBy(int needed) {
+        return new ReadRequest(scan, bulk, proofMinute, needed, parts);
+    }
+
+    ReadRequest ofOnly(List<Part> some) {
+        return new ReadRequest(scan, bulk, proofMinute, slowdown, some);
     }
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().writeByte(VERSION);
-        out.writeBoolean(scan).writeBoolean(bulk).writeInt(proofMinute);
+        out.writeBoolean(scan).writeBoolean(bulk).writeInt(proofMinute).writeVarint(slowdown);
         parts.forEach(
                 part -> out.writeVarint(part.shard()).writeLong(part.digest()).writeBytes(part.question()));
         return out.toByteArray();
@@ -40,15 +68,19 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts
     static ReadRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "a read of counters");
-        ReadRequest request = new ReadRequest(in.readBoolean(), in.readBoolean(), in.readInt(), new ArrayList<>());
+        ReadRequest request = new ReadRequest(in.readBoolean(), in.readBoolean(), in.readInt(), in.readVarint(), new ArrayList<>());
         while (in.hasRemaining()) {
             request.parts.add(new Part(in.readVarint(), in.readLong(), in.readBytes()));
         }
         return request;
     }
 
+    static byte[] encodeSlowdown(int needed) {
+        return new ByteWriter().writeByte(VERSION).writeVarint(needed).toByteArray();
+    }
+
     static byte[] encodeAnswers(List<Optional<byte[]>> answers) {
-        ByteWriter out = new ByteWriter().writeByte(VERSION);
+        ByteWriter out = new ByteWriter().writeByte(VERSION).writeVarint(WAITS_LONG_ENOUGH);
         for (Optional<byte[]> answer : answers) {
             out.writeBoolean(answer.isPresent());
             answer.ifPresent(out::writeBytes);
@@ -56,9 +88,14 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts
         return out.toByteArray();
     }
 
+    /** Throws {@link SlowDayException}. */
     List<Optional<byte[]>> decodeAnswers(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "a counter's answer");
+        int needed = in.readVarint();
+        if (needed != WAITS_LONG_ENOUGH) {
+            throw new SlowDayException(needed);
+        }
         List<Optional<byte[]>> answers = new ArrayList<>();
         while (answers.size() < parts.size()) {
             answers.add(in.readBoolean() ? Optional.of(in.readBytes()) : Optional.empty());

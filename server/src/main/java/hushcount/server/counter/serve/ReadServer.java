@@ -99,7 +99,10 @@ public final class ReadServer implements AutoCloseable {
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> queue.room().release(room))
                 .thenApply(_ -> ReadRequest.encodeAnswers(
-                        answers.stream().flatMap(task -> task.join().stream()).toList()));
+                        answers.stream().flatMap(task -> task.join().stream()).toList()))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof SlowDayException slow
+                        ? CompletableFuture.completedFuture(ReadRequest.encodeSlowdown(slow.slowdown))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** A look-up may be of many minutes, and stands for the newest that it can show. */
@@ -132,9 +135,12 @@ public final class ReadServer implements AutoCloseable {
                             view,
                             request.proofMinute(),
                             part.digest(),
-                            history -> request.scan()
+                            history -> {
+                                request.requireTimeFor(history.salts());
+                                return request.scan()
                                     ? scan(part.shard(), history, lastPublished, Scan.decode(question))
-                                    : LookUp.answer(history, lastPublished, hasher, question));
+                                    : LookUp.answer(history, lastPublished, hasher, question);
+                            });
         } catch (DamageException | InternalError e) {
             store.get().noteDamage(Minutes.day(request.proofMinute()), e);
             return Optional.empty();
