@@ -13,9 +13,13 @@ run (`LostDays`). Their gaps give 503, and `status` lists them, until a restore 
 
 A cluster that was created again gives 503 for all that it lacks, until it has been restored and told to go on ([N6](N6.md)).
 
-**Left.** After every disk was lost, the oldest restored day is taken for the cluster's first. Restoring an older one afterwards contradicts "before the cluster was created". A backup's record of the controller does not say when
-the cluster began. A restore after `give-up-days` is taken, since refusing it would lose the days for good.
+**The second fix.** After every disk was lost, the oldest restored day was taken for the cluster's first, and restoring an older one contradicted "before the cluster was created". The budget in the controller's file
+has every day that ran, so it tells the first. All days from that one to the new cluster's are in doubt, except those past the restored retention. Without that file, as in a backup of 1.0.0, only a day that began after its midnight counts as the first.
 
-**Cost.** Without a backup, a stream that crosses the gap waits for the order.
+It had three twins. A cluster that was created again called the days between its own and the restored ones abandoned. A change or a series passed over days in doubt, unless it began or ended in one. And `/v1/privacy` said that they had no plan.
 
-**Tests.** `ClosedDayTest.aLateRestoreContradictsNoAnswer`, three more beside it, and `WithholdingIT`. What is left has `aDayThatWasSaidToLieBeforeTheClusterStaysSo`.
+**Left.** Only the operator's word is ever contradicted: a restore after `give-up-days` or `--no-backup` is taken, since refusing it would lose the days for good. And if a successor's first day is restored without any controller's file, it passes for the first of all.
+
+**Cost.** Without a backup, a stream or a period that crosses the gap waits for the order. After a total loss that takes `give-up-days` whenever the new cluster starts on a later day than the loss.
+
+**Tests.** `ClosedDayTest.aLateRestoreContradictsNoAnswer` and those around it, `WithholdingIT` and `TotalLossIT`.

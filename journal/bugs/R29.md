@@ -1,9 +1,26 @@
-# R29: reads slow down with the day's salts
+# R29: reads and releases slow down with the day's salts
 
-Open. A model that tried to break the fix of [N5](N5.md), and had not written it, showed it on real nodes. That file has the figures.
+**Found by** a model that tried to break the fix of [N5](N5.md), and had not written it. That file has its figures.
 
-**Cause.** Each value's noise walks through all of its day's salts, and reads' time limits are fixed.
+**Cause.** Each value's noise walks through all of its day's salts, a look-up with estimates did so up to four times for a key, and reads' time limits were fixed.
 
-**Not tried.** Cutting a read into pieces by keys times salts, and keeping a leader's tag through a planned hand-over.
+**Fix, for reads.** No published bit changes, and neither does the proof.
+- From 64 salts on, a key's minutes take one walk.
+- A counter that is asked a large question first checks that the asker waits long enough: 20 s, and as much again for every 16 salts. If not it says so at once, and is asked again. That holds for look-ups, rankings, downloads and the next day's plan.
 
-**Test.** `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts`, which is expected to fail.
+Three nodes ran on four cores of a busy machine, once each way, from a build that was patched to give every minute a new salt:
+
+| Keys, at 23:57 | Before | After |
+|---|---|---|
+| 10,000 | 6.0 s | 2.6 s |
+| 100,000 | 503 | 14 s |
+| 250,000 | 503 | 34 s |
+| 250,000 with `since` | 503 | 47 s |
+
+**Cost.** From 16 salts on, a large read takes one more round trip. If every copy of a shard hangs on such a day, its 503 comes later: after 30 minutes under 1,440 salts. Another copy is still asked after 8 s.
+
+**What is left.** The work itself still grows, so such reads are slow, and so are releases with many unlisted keys above the floor. Without state that cannot change under this noise: a minute's value has a weight on what each earlier salt drew.
+
+**Not tried.** Keeping the filter's eleven sums for each such key, which would make its record over six times as large. Keeping a leader's tag through a planned hand-over, which changes the proof.
+
+**Tests.** `ManySaltsTest`. What is left has `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts`, which is expected to fail.

@@ -35,7 +35,9 @@ public final class ExactCounts {
         long[] published = new long[minutes.length];
         int first = minutes[0];
         int last = minutes[minutes.length - 1];
-        if (minutes.length < SERIES_MINUTES && last - first >= SERIES_SPAN && publisher.salts().count() < SERIES_SALTS) {
+        if (minutes.length < SERIES_MINUTES
+                && last - first >= SERIES_SPAN
+                && publisher.salts().count() < SERIES_SALTS) {
             for (int i = 0; i < minutes.length; i++) {
                 published[i] = publish(index + i, publisher, key, 0, key.length, minutes[i]);
             }

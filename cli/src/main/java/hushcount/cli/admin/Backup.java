@@ -90,7 +90,8 @@ record Backup(BackupFolder backups, Api api) {
             return true;
         }
         Manifest manifest = folder.manifest()
-                .orElseThrow(() -> new Failure(folder.path() + " has no manifest. Move it elsewhere, and back up again."));
+                .orElseThrow(
+                        () -> new Failure(folder.path() + " has no manifest. Move it elsewhere, and back up again."));
         if (!releases.equals(manifest.releases())) {
             throw new Failure(folder.path() + " holds other releases than the cluster has. Restore the day if the"
                     + " cluster has lost its end. Otherwise move that folder elsewhere, and back up again.");

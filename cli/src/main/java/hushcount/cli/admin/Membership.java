@@ -67,7 +67,11 @@ final class Membership {
 
     /** A node for each host. Those of the first hosts are given. */
     private List<NodeAddress> plan(
-            List<String> hosts, List<NodeAddress> kept, @Nullable String chosenId, ClusterDirectory directory, Set<String> removed)
+            List<String> hosts,
+            List<NodeAddress> kept,
+            @Nullable String chosenId,
+            ClusterDirectory directory,
+            Set<String> removed)
             throws IOException {
         List<String> named = hosts.stream().filter(host -> !host.isBlank()).toList();
         if (named.isEmpty() || (chosenId != null && named.size() > 1)) {
@@ -152,7 +156,8 @@ final class Membership {
         new Renewal(directory(), members).renew(named);
     }
 
-    private static int highestNumber(List<NodeAddress> nodes, ClusterDirectory directory, Set<String> removed) throws IOException {
+    private static int highestNumber(List<NodeAddress> nodes, ClusterDirectory directory, Set<String> removed)
+            throws IOException {
         Stream<String> folders = directory.nodes().stream()
                 .map(node -> String.valueOf(node.root().getFileName()));
         return Stream.of(nodes.stream().map(NodeAddress::id), folders, removed.stream())

@@ -36,7 +36,8 @@ final class ClockWatch {
                         Instant.ofEpochMilli(Minutes.startMillis(openMinute)),
                         "More than a minute has passed, but the clocks say that this one has not ended. Some are slow, or some were ahead and closed minutes early.",
                         List.of(),
-                        "Set the clocks right, and bring back any node that is down. If they are right, releases go on once this minute has ended.", false);
+                        "Set the clocks right, and bring back any node that is down. If they are right, releases go on once this minute has ended.",
+                        false);
     }
 
     Status addTo(Status status, List<String> nodes) {

@@ -369,7 +369,11 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private Withheld withheld(String reason, List<String> shards, String remedy) {
         return new Withheld(
-                Instant.ofEpochMilli(Minutes.startMillis(state.progress().nextMinute())), reason, shards, remedy, state.progress().halted());
+                Instant.ofEpochMilli(Minutes.startMillis(state.progress().nextMinute())),
+                reason,
+                shards,
+                remedy,
+                state.progress().halted());
     }
 
     private static Map<String, Long> copiesByNode(Stream<Placement> placements) {

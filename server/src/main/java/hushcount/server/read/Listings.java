@@ -255,11 +255,7 @@ public final class Listings {
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
-        return new RowLayout(
-                stop.release(),
-                Set.of(filter.keyIndex()),
-                extras,
-                Stop.daysOf(List.of(stop)));
+        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
     }
 
     private static Map<String, String> summary(Release release) {

@@ -74,7 +74,8 @@ public final class PrivacyReport {
         List<Integer> doubted = view.unrecordedDaysThrough(to).boxed().toList();
         int earliest = doubted.stream().reduce(spent.byDay().firstKey(), Math::min);
         // A cluster that lost every disk may not know when it began.
-        int first = from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
+        int first =
+                from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
         List<String> unrecorded = IntStream.rangeClosed(first, to)
                 .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))
                 .mapToObj(Minutes::formatDay)

@@ -179,7 +179,11 @@ class ChangedKeysTest extends WithStagedNode {
     }
 
     private void beginArtistRollupToday(String catalogue) throws Exception {
-        plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("track"), 0.2), new KeySpec(List.of("artist", "region"), 0.2))));
+        plan(
+                TODAY,
+                StagedNode.parameters(
+                        KEY,
+                        List.of(new KeySpec(List.of("track"), 0.2), new KeySpec(List.of("artist", "region"), 0.2))));
         node.post("operator", "/v1/catalogue", "text/csv", "track,artist,album\n" + catalogue + "\n");
     }
 

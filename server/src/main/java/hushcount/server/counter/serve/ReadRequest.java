@@ -68,7 +68,8 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, int slowdown, Li
     static ReadRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "a read of counters");
-        ReadRequest request = new ReadRequest(in.readBoolean(), in.readBoolean(), in.readInt(), in.readVarint(), new ArrayList<>());
+        ReadRequest request =
+                new ReadRequest(in.readBoolean(), in.readBoolean(), in.readInt(), in.readVarint(), new ArrayList<>());
         while (in.hasRemaining()) {
             request.parts.add(new Part(in.readVarint(), in.readLong(), in.readBytes()));
         }

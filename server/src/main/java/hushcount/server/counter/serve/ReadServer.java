@@ -130,17 +130,12 @@ public final class ReadServer implements AutoCloseable {
         int lastPublished = Minutes.ofDay(request.proofMinute());
         ByteReader question = new ByteReader(part.question());
         try {
-            return store.get()
-                    .read(
-                            view,
-                            request.proofMinute(),
-                            part.digest(),
-                            history -> {
-                                request.requireTimeFor(history.salts());
-                                return request.scan()
-                                    ? scan(part.shard(), history, lastPublished, Scan.decode(question))
-                                    : LookUp.answer(history, lastPublished, hasher, question);
-                            });
+            return store.get().read(view, request.proofMinute(), part.digest(), history -> {
+                request.requireTimeFor(history.salts());
+                return request.scan()
+                        ? scan(part.shard(), history, lastPublished, Scan.decode(question))
+                        : LookUp.answer(history, lastPublished, hasher, question);
+            });
         } catch (DamageException | InternalError e) {
             store.get().noteDamage(Minutes.day(request.proofMinute()), e);
             return Optional.empty();
