@@ -83,6 +83,8 @@ public record Status(
     }
 
     /**
+     * Why a release is overdue.
+     *
      * @param shards named like "ledger 4" and "counter 17"
      * @param halted whether events are refused too, until the remedy is applied; 2.0.0 does not say
      */
