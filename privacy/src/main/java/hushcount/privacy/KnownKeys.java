@@ -1,6 +1,7 @@
 package hushcount.privacy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +22,11 @@ public final class KnownKeys {
     /** In each of the four sets, for each of the parameters' keys. */
     public static final int MOST_IN_SET = 1 << 18;
 
-    /** A set is chosen on the heap. Only values of over 100 characters fill it with fewer keys. */
+    /** Of a catalogue's items. A set is chosen on the heap, so items of over 100 characters fill it with fewer keys. */
     public static final int MOST_CHARACTERS_IN_SET = 100 * MOST_IN_SET;
+
+    /** For the listed rows of the main key and all rollups together: a full set of two fields and 100 characters. */
+    static final long MOST_ROW_BYTES = (long) MOST_IN_SET * heapBytesOfRow(2, 100);
 
     /** In standard deviations of the noise, for keys that may stay small. Any lower, and too many of their rows are wrong. */
     private static final double HIGHEST_THRESHOLD = 10;
@@ -47,8 +51,9 @@ public final class KnownKeys {
     }
 
     private record Row(List<String> values, long count, double threshold) {
-        int characters() {
-            return values.stream().mapToInt(String::length).sum();
+        int heapBytes() {
+            return heapBytesOfRow(
+                    values.size(), values.stream().mapToInt(String::length).sum());
         }
     }
 
@@ -61,7 +66,7 @@ public final class KnownKeys {
     /** By key index, the smallest first. */
     private final List<PriorityQueue<Row>> rows;
 
-    private final long[] characters = new long[Parameters.MAX_KEYS];
+    private final long[] rowBytes = new long[Parameters.MAX_KEYS];
 
     public KnownKeys(Parameters parameters, String itemField) {
         Require.that(canList(parameters), "these settings have no known keys");
@@ -94,12 +99,26 @@ public final class KnownKeys {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
                 Row row = new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index)));
                 kept.add(row);
-                characters[keyIndex] += row.characters();
-                while (kept.size() > MOST_IN_SET || characters[keyIndex] > MOST_CHARACTERS_IN_SET) {
-                    characters[keyIndex] -= kept.remove().characters();
+                rowBytes[keyIndex] += row.heapBytes();
+                if (kept.size() > MOST_IN_SET) {
+                    dropSmallest(keyIndex);
                 }
             }
         }
+        while (Arrays.stream(rowBytes).sum() > MOST_ROW_BYTES) {
+            dropSmallest(IntStream.range(0, rows.size())
+                    .reduce((one, other) -> rowBytes[other] > rowBytes[one] ? other : one)
+                    .orElseThrow());
+        }
+    }
+
+    /** With its places in the maps of items and markets. */
+    static int heapBytesOfRow(int fields, int characters) {
+        return 300 + 48 * fields + 2 * characters;
+    }
+
+    private void dropSmallest(int keyIndex) {
+        rowBytes[keyIndex] -= rows.get(keyIndex).remove().heapBytes();
     }
 
     /**

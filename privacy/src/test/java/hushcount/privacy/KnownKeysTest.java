@@ -22,7 +22,7 @@ class KnownKeysTest {
 
     @Test
     void ofMoreLongKeysThanASetHasRoomForTheLargestAreKept() {
-        int room = KnownKeys.MOST_CHARACTERS_IN_SET / 1024;
+        int room = (int) (KnownKeys.MOST_ROW_BYTES / KnownKeys.heapBytesOfRow(2, 1024));
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
         for (int track = 0; track < room + 100; track++) {
             known.addListed(USUAL, key(0, "%01022d".formatted(track), "US"), 2000 + track);
@@ -35,6 +35,24 @@ class KnownKeysTest {
 
         assertThat(chosen.cardinality()).isEqualTo(room);
         assertThat(chosen.nextSetBit(0)).isEqualTo(100);
+    }
+
+    @Test
+    void theMainKeyAndTheRollupsShareOneRoomAndTheSmallOnesKeepAll() {
+        Calibration before = Calibration.of(WITH_ROLLUPS);
+        KnownKeys known = new KnownKeys(WITH_ROLLUPS, "device");
+        known.addListed(before, key(2, "US"), 1);
+        for (int track = 0; track < KnownKeys.MOST_IN_SET; track++) {
+            known.addListed(before, key(0, "%08d".formatted(track), "US"), 2000 + track);
+            known.addListed(before, key(1, "%08d".formatted(track)), 2000 + track);
+        }
+        long[] chosen = new long[3];
+        known.choose(List.of(), List.of(), (key, _) -> chosen[KeyCodec.keyIndex(key, 0)]++);
+
+        long half = KnownKeys.MOST_ROW_BYTES / 2;
+        assertThat(chosen[0] * KnownKeys.heapBytesOfRow(2, 10)).isCloseTo(half, within(1000L));
+        assertThat(chosen[1] * KnownKeys.heapBytesOfRow(1, 8)).isCloseTo(half, within(1000L));
+        assertThat(chosen[2]).isOne();
     }
 
     @Test

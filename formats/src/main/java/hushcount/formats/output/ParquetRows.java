@@ -27,7 +27,14 @@ final class ParquetRows implements RowWriter {
     private final ParquetWriter<@Nullable Object[]> writer;
 
     ParquetRows(OutputStream out, List<Column> columns) throws IOException {
-        writer = new Builder(out, columns).withRowGroupSize(ROW_GROUP_BYTES).build();
+        // A row can hold megabytes of text. Parquet would weigh a group only every 100 to 10,000 rows, and keep each
+        // group's least and greatest text until the file ends.
+        Builder builder = new Builder(out, columns)
+                .withRowGroupSize(ROW_GROUP_BYTES)
+                .withMinRowCountForPageSizeCheck(1)
+                .withMaxRowCountForPageSizeCheck(1);
+        columns.forEach(column -> builder.withStatisticsEnabled(column.name(), column.type() != Column.Type.TEXT));
+        writer = builder.build();
     }
 
     @Override

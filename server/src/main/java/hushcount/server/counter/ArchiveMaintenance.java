@@ -84,6 +84,7 @@ final class ArchiveMaintenance implements AutoCloseable {
             }
             enforced = due;
         }
+        shards.forEach(shard -> shard.confirmArchives(view));
         if (env.nanoTime() - nextArchiveNanos >= 0) {
             archive(shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), view);
         }

@@ -4,8 +4,10 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,11 @@ final class KeyList {
 
     private static final int BYTES_PER_MEMBERSHIP = 32;
 
+    /** A key's groups are a small list up to so many, and then a set, in which a repeat is found at once. */
+    private static final int MOST_LISTED_GROUPS = 16;
+
+    private static final int BYTES_PER_SET_MEMBER = 48;
+
     private final Room room;
     private final Release release;
     private final Catalogue catalogue;
@@ -30,7 +37,7 @@ final class KeyList {
     private final List<String> groupBy;
     private final List<byte[]> encoded = new ArrayList<>();
     /** By key. */
-    private final List<List<Group>> memberships = new ArrayList<>();
+    private final List<Collection<Group>> memberships = new ArrayList<>();
 
     private final List<Group> groups = new ArrayList<>();
     private final Map<ByteBuffer, Group> byLabels = new HashMap<>();
@@ -139,9 +146,22 @@ final class KeyList {
             memberships.add(own);
             return true;
         }
-        List<Group> before = memberships.get(earlier);
-        memberships.set(
-                earlier, Stream.concat(before.stream(), own.stream()).distinct().toList());
-        return memberships.get(earlier).size() > before.size();
+        return join(earlier, own);
+    }
+
+    /** False if the key was in all of these groups already. */
+    private boolean join(int key, List<Group> more) {
+        Collection<Group> own = memberships.get(key);
+        int before = own.size();
+        if (own instanceof Set<Group>) {
+            own.addAll(more);
+            room.reserve((long) BYTES_PER_SET_MEMBER * (own.size() - before));
+            return own.size() > before;
+        }
+        List<Group> all = Stream.concat(own.stream(), more.stream()).distinct().toList();
+        boolean many = all.size() > MOST_LISTED_GROUPS;
+        room.reserve(many ? (long) BYTES_PER_SET_MEMBER * all.size() : 0);
+        memberships.set(key, many ? new LinkedHashSet<>(all) : all);
+        return all.size() > before;
     }
 }

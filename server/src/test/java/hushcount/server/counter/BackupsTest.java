@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,10 +28,7 @@ class BackupsTest {
     void aRestoreOffersNothingToAHolderThatIsSilent(@TempDir Path root) throws IOException {
         try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1", "n2", "n3")) {
             cluster.playThrough(MIDNIGHT + 1445);
-            Eventually.await(
-                    "the archive",
-                    () -> Files.exists(cluster.file("n2", SHARD, DAY, "archive"))
-                            && !Files.exists(cluster.file("n2", SHARD, DAY, "log")));
+            awaitArchive(cluster, "n2");
             cluster.stop("n1");
             AtomicInteger offers = new AtomicInteger();
             Peers silent = cluster.network.join("n1");
@@ -48,14 +46,34 @@ class BackupsTest {
         }
     }
 
+    /** A restore gives an abandoned day its end back, and the archive to one holder. */
+    @Test
+    void aCopyWhoseArchiveEndsBeforeItsDayDoesIsNotWholeUntilItHasTheRest(@TempDir Path root) throws IOException {
+        Path cutShort;
+        try (var abandoned = new CounterCluster(root.resolve("a"), 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1")) {
+            abandoned.playThrough(MIDNIGHT + 1436);
+            abandoned.abandonDay();
+            cutShort = awaitArchive(abandoned, "n1");
+        }
+        try (var cluster = new CounterCluster(root.resolve("b"), 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1", "n2")) {
+            cluster.playThrough(MIDNIGHT + 1436);
+            cluster.playThrough(MIDNIGHT + 1445);
+            Path whole = awaitArchive(cluster, "n1");
+            Path other = awaitArchive(cluster, "n2");
+            cluster.stop("n2");
+            Files.copy(cutShort, other, StandardCopyOption.REPLACE_EXISTING);
+            cluster.start("n2");
+
+            cluster.awaitWhole();
+            assertThat(other).hasSameBinaryContentAs(whole);
+        }
+    }
+
     @Test
     void aRestoreDoesNotEndWithACopyThatIsLeaving(@TempDir Path root) throws IOException {
         try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1")) {
             cluster.playThrough(MIDNIGHT + 1445);
-            Eventually.await(
-                    "the archive",
-                    () -> Files.exists(cluster.file("n1", SHARD, DAY, "archive"))
-                            && !Files.exists(cluster.file("n1", SHARD, DAY, "log")));
+            awaitArchive(cluster, "n1");
             View before = cluster.current();
             AtomicInteger offers = new AtomicInteger();
             Peers successor = cluster.network.join("n2");
@@ -74,5 +92,12 @@ class BackupsTest {
             }
             assertThat(offers).hasValue(1);
         }
+    }
+
+    private static Path awaitArchive(CounterCluster cluster, String node) {
+        Path archive = cluster.file(node, SHARD, DAY, "archive");
+        Eventually.await(
+                "the archive", () -> Files.exists(archive) && !Files.exists(cluster.file(node, SHARD, DAY, "log")));
+        return archive;
     }
 }

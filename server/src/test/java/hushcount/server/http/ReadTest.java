@@ -11,9 +11,11 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class ReadTest extends WithStagedNode {
@@ -169,6 +171,20 @@ class ReadTest extends WithStagedNode {
                 .startsWith("413");
         assertThat(node.lookUp("{'keys':[{'a':" + "[".repeat(100_000)).refusal())
                 .startsWith("400");
+    }
+
+    /** Were each repeat to go through the key's earlier groups, this would take half an hour. */
+    @Test
+    @Timeout(value = 5, unit = TimeUnit.MINUTES)
+    void oneKeyMayBeInAsManyGroupsAsALookUpHasKeys() throws Exception {
+        String keys = IntStream.range(0, 249_999)
+                .mapToObj("{'track':'hit','region':'US','list':'%d'}"::formatted)
+                .collect(Collectors.joining(","));
+        String body = "{'group_by':['list'],'keys':[" + keys + "%s]}";
+        assertThat(node.lookUp(body.formatted("")).json().required("rows")).hasSize(249_999);
+        assertThat(node.lookUp(body.formatted(",{'track':'hit','region':'US','list':'7'}"))
+                        .refusal())
+                .contains("It repeats");
     }
 
     @Test

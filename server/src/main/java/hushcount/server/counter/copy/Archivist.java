@@ -1,19 +1,16 @@
 package hushcount.server.counter.copy;
 
-import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.Section;
 import hushcount.server.view.Day;
-import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** The care of one shard's closed days: archiving, retention, scrubbing and repair. For one thread of the node. */
 public final class Archivist {
@@ -38,6 +35,11 @@ public final class Archivist {
 
     public void deleteExpiredDays(View view) throws IOException {
         store.deleteBefore(view.schedule().firstStoredDay());
+    }
+
+    /** Finds the archives that end before their days do. */
+    public void confirmArchives(View view) {
+        store.unconfirmedClosings(view).forEach(store::confirm);
     }
 
     /** The closed days that must come from a peer, newest first. */
@@ -86,10 +88,7 @@ public final class Archivist {
         try (Archive archive = Archive.open(store.directory.archive(day))) {
             DayContents contents = archive.contents();
             contents.sections().forEach(Section::verify);
-            Optional<Publication> closing = view.schedule().day(day).map(Day::closing);
-            if (closing.isPresent() && Match.of(contents.commit(), closing.get()) != Match.SAME) {
-                throw new DamageException("it is not what was published of " + Minutes.formatDay(day));
-            }
+            view.schedule().day(day).map(Day::closing).ifPresent(closing -> Match.require(contents.commit(), closing));
         }
     }
 

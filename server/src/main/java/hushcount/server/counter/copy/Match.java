@@ -2,6 +2,7 @@ package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Commit;
+import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.view.Publication;
 import java.util.Optional;
@@ -21,6 +22,13 @@ enum Match {
         int index = minute - Minutes.firstOf(file.identity().day()) - file.first();
         boolean held = index >= 0 && index < file.stamps().size();
         return of(held ? Optional.of(file.stamps().get(index)) : Optional.empty(), digest);
+    }
+
+    static void require(Commit file, Publication closing) {
+        if (of(file, closing) != SAME) {
+            throw new DamageException("it is not what was published of "
+                    + Minutes.formatDay(file.identity().day()));
+        }
     }
 
     static Match of(Commit file, Publication proof) {

@@ -154,8 +154,11 @@ public final class ShardCopy {
                         || counting.compare(view) == Match.DIFFERENT
                 ? List.of()
                 : counting.get(tally -> tally.stamps(next, CounterCopy.MOST_DIGESTS));
-        boolean current =
-                ordered == null && followsLedgersOf(view) && !faults.distrusted() && closedMinute() >= next - 1;
+        boolean current = ordered == null
+                && followsLedgersOf(view)
+                && !faults.distrusted()
+                && closedMinute() >= next - 1
+                && store.unconfirmedClosings(view).isEmpty();
         String trouble = faults.trouble();
         List<Integer> missing = store.missingDays(view);
         return new CounterCopy(

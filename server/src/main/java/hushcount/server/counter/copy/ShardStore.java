@@ -2,6 +2,7 @@ package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Salts;
+import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
@@ -14,7 +15,6 @@ import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
-import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -22,6 +22,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +53,14 @@ public final class ShardStore implements AutoCloseable {
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
     private final NavigableSet<Integer> archived = new ConcurrentSkipListSet<>();
+    /** By day. A restore can give a day a later end than its archive has. */
+    private final Map<Integer, End> archivedEnds = new ConcurrentHashMap<>();
+
     private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String saveFailure;
     private volatile boolean closed;
+
+    private record End(int minute, long digest) {}
 
     public ShardStore(
             int shard, Path root, KeyHasher hasher, Pages pages, OpenArchives openArchives, Semaphore restoring)
@@ -200,13 +207,44 @@ public final class ShardStore implements AutoCloseable {
 
     /** The closed days that have a release, of which this copy has nothing sound. Newest first. */
     public List<Integer> missingDays(View view) {
-        return view.schedule().days().reversed().stream()
-                .filter(day -> day.closing() != null && shard < day.counterShards())
-                .map(Day::number)
-                .filter(day -> day >= view.schedule().firstRetainedDay())
-                .filter(_ -> !closed)
+        return closings(view)
+                .map(closing -> Minutes.day(closing.minute()))
                 .filter(day -> damaged.contains(day) || !(archived.contains(day) || isWholeInMemory(day, view)))
                 .toList();
+    }
+
+    /** The last releases of the days whose archives are neither known to reach them, nor known to be damaged. */
+    List<Publication> unconfirmedClosings(View view) {
+        return closings(view)
+                .filter(closing -> {
+                    int day = Minutes.day(closing.minute());
+                    return archived.contains(day)
+                            && !damaged.contains(day)
+                            && !endOf(closing).equals(archivedEnds.get(day));
+                })
+                .toList();
+    }
+
+    /** Reads no more than the archive's headers, and leaves it confirmed or damaged. */
+    synchronized void confirm(Publication closing) {
+        int day = Minutes.day(closing.minute());
+        try (Archive archive = Archive.open(directory.archive(day))) {
+            Match.require(archive.contents().commit(), closing);
+            archivedEnds.put(day, endOf(closing));
+        } catch (IOException | DamageException | InternalError e) {
+            noteDamage(day, e);
+        }
+    }
+
+    private Stream<Publication> closings(View view) {
+        return view.schedule().days().reversed().stream()
+                .filter(day -> !closed && shard < day.counterShards())
+                .filter(day -> day.number() >= view.schedule().firstRetainedDay())
+                .flatMap(day -> Stream.ofNullable(day.closing()));
+    }
+
+    private End endOf(Publication closing) {
+        return new End(closing.minute(), closing.digests().get(shard));
     }
 
     DayContents archive(int day) throws IOException {
@@ -289,7 +327,13 @@ public final class ShardStore implements AutoCloseable {
     /** Puts a synced archive in place of anything else of its day. */
     synchronized void installArchive(Path file, int day) throws IOException {
         requireOpen();
+        End end;
+        try (Archive archive = Archive.open(file)) {
+            Commit commit = archive.contents().commit();
+            end = new End(commit.lastSinceEpoch(), commit.stamps().getLast().digest());
+        }
         directory.installArchive(file, day);
+        archivedEnds.put(day, end);
         openArchives.forget(directory.archive(day));
         archived.add(day);
         drop(day);
@@ -301,6 +345,7 @@ public final class ShardStore implements AutoCloseable {
         days.addAll(live.keySet());
         for (int day : days.headSet(firstRetainedDay)) {
             archived.remove(day);
+            archivedEnds.remove(day);
             drop(day);
             openArchives.forget(directory.archive(day));
             directory.deleteDay(day);
