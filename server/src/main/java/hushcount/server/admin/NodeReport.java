@@ -46,7 +46,11 @@ public record NodeReport(
             List<Integer> children,
             Seals seals,
             long bytes,
-            @Nullable String trouble) {}
+            @Nullable String trouble) {
+        /** The trouble of a copy whose load waits for memory. */
+        public static final String PUT_OFF =
+                "this node lacks the memory to load the copy, so it only stores and votes; add nodes";
+    }
 
     /**
      * One minute of a ledger shard.

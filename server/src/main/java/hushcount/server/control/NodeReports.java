@@ -118,6 +118,14 @@ final class NodeReports {
                 && ledger(node, shard.id()).filter(NodeReports::isOutOfService).isPresent();
     }
 
+    /** Whether a node's copy waits for memory, and not just for a moment. */
+    boolean isPutOff(String node, LedgerShard shard) {
+        return isBroken(node, shard)
+                && ledger(node, shard.id())
+                        .filter(copy -> LedgerCopy.PUT_OFF.equals(copy.trouble()))
+                        .isPresent();
+    }
+
     /** Whether a node has been of no use for a minute: it was silent, or its disk completed no write. */
     boolean gone(String node) {
         return silentMillis(node) > GONE_AFTER_MILLIS

@@ -107,6 +107,12 @@ final class StoringPlanner {
         if (others(shard, node).allMatch(nodeReports::gone)) {
             return true;
         }
+        // So does a shard that no other copy can decide. The node itself keeps the load within its memory.
+        if (others(shard, node).anyMatch(other -> nodeReports.isPutOff(other, shard))
+                && others(shard, node)
+                        .allMatch(other -> nodeReports.isPutOff(other, shard) || nodeReports.isSilent(other))) {
+            return true;
+        }
         if (nodeReports.ledgerBytes(node, shard) > 0 || !forecast.canBear(node, bytes)) {
             return false;
         }

@@ -57,6 +57,10 @@ final class Capacity {
         hasDisk = disk.hasRoom();
     }
 
+    void makeRoomForLoad() {
+        footprint.makeRoom(env.nanoTime());
+    }
+
     /** As of the last measurement. */
     boolean hasDisk() {
         return hasDisk;

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one ledger shard. */
-final class Copy implements FeedServer.Source {
+final class Copy implements FeedServer.Source, Load {
     final LedgerMachine machine;
     final Replica replica;
     final Proposer proposer;
@@ -67,6 +67,47 @@ final class Copy implements FeedServer.Source {
     @Override
     public Optional<String> leader() {
         return replica.leaderHint();
+    }
+
+    @Override
+    public LedgerShard shard() {
+        return shard;
+    }
+
+    @Override
+    public Stage stage() {
+        Stage stage = switch (replica.status().role()) {
+            case STOPPED, GATED -> Stage.OUT;
+            case STORING, LOADING -> Stage.LOADS;
+            case FOLLOWER -> Stage.FOLLOWS;
+            case LEADER -> Stage.LEADS;
+        };
+        return stage != Stage.OUT && storesOnly() ? Stage.STORES : stage;
+    }
+
+    @Override
+    public long heldBytes() {
+        return machine.listenerBytes();
+    }
+
+    @Override
+    public long putOffBytes() {
+        return machine.putOffBytes();
+    }
+
+    @Override
+    public boolean storesOnly() {
+        return machine.storesOnly();
+    }
+
+    @Override
+    public void giveUp() {
+        machine.putOffLoad(machine.listenerBytes());
+    }
+
+    @Override
+    public void takeUp() {
+        machine.putOffLoad(0);
     }
 
     /**
@@ -186,7 +227,7 @@ final class Copy implements FeedServer.Source {
             return status.problem();
         }
         if (machine.putOffBytes() > 0) {
-            return "this node lacks the memory to load the copy, so it only stores and votes; add nodes";
+            return NodeReport.LedgerCopy.PUT_OFF;
         }
         if (rescueProof.hasFailed(shard)) {
             return LedgerShard.Rescue.FAILED;

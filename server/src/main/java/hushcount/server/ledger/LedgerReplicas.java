@@ -45,7 +45,7 @@ final class LedgerReplicas {
     private final Map<Integer, Copy> copies;
     private final LedgerMachine.Surroundings surroundings;
     private final LeaderFitness fitness;
-    private final LoadGuard loads;
+    private final NeededCopies needed;
     private final Runnable wakeLeader;
     /** Removals go on in the background, since a restore that is under way cannot be cut short. */
     private final Map<Integer, CompletableFuture<Void>> leaving = new HashMap<>();
@@ -58,7 +58,7 @@ final class LedgerReplicas {
             Genesis genesis,
             String self,
             LeaderFitness fitness,
-            LoadGuard loads,
+            NeededCopies needed,
             Path directory,
             RaftHost raft,
             Map<Integer, Copy> copies,
@@ -68,7 +68,7 @@ final class LedgerReplicas {
         this.genesis = genesis;
         this.self = self;
         this.fitness = fitness;
-        this.loads = loads;
+        this.needed = needed;
         this.directory = directory;
         this.raft = raft;
         this.copies = copies;
@@ -165,7 +165,7 @@ final class LedgerReplicas {
                         scratch().resolve("shard-" + shard.id()),
                         surroundings,
                         mostUndoBytes());
-        loads.follow(shard);
+        needed.follow(shard);
         machine.setStoresOnly(shard.isOnlyStoredBy(self));
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty(view, shard), machine);
         // Counters may need its rows for published minutes. Only declare-moved lets it count again.

@@ -88,7 +88,8 @@ public final class LedgerService implements AutoCloseable {
                         .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
-        loads = new LoadGuard(peers.self(), capacity::memory, capacity::survivableBytes);
+        NeededCopies needed = new NeededCopies(env, peers.self(), new PeerLoads(env, peers, copies.values())::stage);
+        loads = new LoadGuard(env, needed, capacity::memory, capacity::survivableBytes);
         snapshots = new SnapshotRoom(disk);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
         replicas = new LedgerReplicas(
@@ -96,7 +97,7 @@ public final class LedgerService implements AutoCloseable {
                 genesis,
                 peers.self(),
                 fitness,
-                loads,
+                needed,
                 directory,
                 raft,
                 copies,
@@ -219,6 +220,9 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private void measure() {
+        if (loads.keepsAShardWaiting()) {
+            capacity.makeRoomForLoad();
+        }
         capacity.measure(
                 copyBytes(),
                 copies.values().stream()

@@ -10,18 +10,19 @@ import java.util.function.LongSupplier;
  */
 public final class Footprint {
     private static final Duration COLLECTION_GAP = Duration.ofMinutes(1);
+    private static final Duration URGENT_COLLECTION_GAP = Duration.ofSeconds(15);
 
     private final long limit;
     private final LongSupplier usedBytes;
     private final Runnable shrinkHeap;
-    private long nextCollectionNanos;
+    private long collectedNanos;
 
     public Footprint(Environment env) {
         this(new MemoryShares(env.memoryBytes()).wholeNode(), env::residentBytes, env::collectGarbage, env.nanoTime());
     }
 
     Footprint(long limit, LongSupplier usedBytes, Runnable shrinkHeap, long nowNanos) {
-        nextCollectionNanos = nowNanos;
+        collectedNanos = nowNanos - COLLECTION_GAP.toNanos();
         this.limit = limit;
         this.usedBytes = usedBytes;
         this.shrinkHeap = shrinkHeap;
@@ -31,11 +32,23 @@ public final class Footprint {
     public long spareBytes(long promisedBytes, long nowNanos) {
         long used = usedBytes.getAsLong();
         // The collector keeps garbage until the heap is at its largest, which is no reason to refuse events.
-        if (used + promisedBytes >= limit && nowNanos - nextCollectionNanos >= 0) {
-            nextCollectionNanos = nowNanos + COLLECTION_GAP.toNanos();
-            shrinkHeap.run();
+        if (used + promisedBytes >= limit && collect(COLLECTION_GAP, nowNanos)) {
             used = usedBytes.getAsLong();
         }
         return limit - used - promisedBytes;
+    }
+
+    /** For when service waits for memory, though the limit has not been reached. */
+    public void makeRoom(long nowNanos) {
+        collect(URGENT_COLLECTION_GAP, nowNanos);
+    }
+
+    private boolean collect(Duration gap, long nowNanos) {
+        boolean due = nowNanos - collectedNanos >= gap.toNanos();
+        if (due) {
+            collectedNanos = nowNanos;
+            shrinkHeap.run();
+        }
+        return due;
     }
 }

@@ -37,6 +37,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A controller's state with imagined nodes, which do at once whatever the topology asks. */
 final class PaperCluster {
@@ -52,6 +53,9 @@ final class PaperCluster {
 
     /** The nodes and shards of copies that were told to load, and have yet to finish. */
     final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
+
+    /** Those of the gated nodes whose deciding copies wait for memory. */
+    final Set<String> putOff = new HashSet<>();
 
     final Set<String> failedDisks = new HashSet<>();
     final Set<String> fullDisks = new HashSet<>();
@@ -252,7 +256,14 @@ final class PaperCluster {
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
                 shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
-                disproven.contains(node) ? LedgerShard.Rescue.FAILED : gated.contains(node) ? "waiting" : null);
+                trouble(node));
+    }
+
+    private @Nullable String trouble(String node) {
+        if (disproven.contains(node)) {
+            return LedgerShard.Rescue.FAILED;
+        }
+        return putOff.contains(node) ? LedgerCopy.PUT_OFF : gated.contains(node) ? "waiting" : null;
     }
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {

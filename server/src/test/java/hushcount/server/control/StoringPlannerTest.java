@@ -111,6 +111,20 @@ class StoringPlannerTest {
     }
 
     @Test
+    void aStoringCopyLoadsWhenBothOthersWaitForMemory() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        LedgerShard shard = ledgers(cluster).getFirst();
+        shard.placement().members().stream()
+                .filter(node -> !shard.isOnlyStoredBy(node))
+                .forEach(cluster.putOff::add);
+        cluster.gated.addAll(cluster.putOff);
+
+        passSeconds(cluster, 5);
+
+        assertThat(ledgers(cluster).getFirst().storing()).isNull();
+    }
+
+    @Test
     void aLoadNeverFillsASurvivor() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.ledgerLimits.put("n2", 5 * SHARD_BYTES);

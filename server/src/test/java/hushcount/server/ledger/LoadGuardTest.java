@@ -5,6 +5,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -17,6 +18,7 @@ import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,15 +82,34 @@ class LoadGuardTest {
         }
     }
 
+    @Test
+    @Lengthy
+    void aCopyThatWasPutOffStandsInForADeadFirstCopy(@TempDir Path root) throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, MEMBERS)) {
+            Event event = new Event(1, 1, Minutes.startMillis(NOON), "x");
+            LedgerShard shard = ledgers.current().topology().ledgers().getFirst();
+            until(() -> ledgers.send(1, event).verdict(0).acknowledged());
+            ledgers.place(shard.withStoring("b"));
+            awaitCopy(ledgers, copy -> copy.ready() && !copy.decides());
+            ledgers.on("b").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
+            ledgers.place(shard.withStoring("c"));
+            awaitCopy(ledgers, copy -> LedgerCopy.PUT_OFF.equals(copy.trouble()));
+
+            ledgers.stop("a");
+
+            awaitCopy(ledgers, copy -> copy.leader() && copy.bytes() > 0);
+        }
+    }
+
     private static void awaitCopy(BareLedgers ledgers, Predicate<LedgerCopy> condition) {
         until(() -> ledgers.copy("b", 1).filter(condition).isPresent());
     }
 
     private static LoadGuard guard(String node, long spareBytes, long survivableBytes) {
-        var guard = new LoadGuard(node, () -> new NodeMemory(4 * GIB, spareBytes, 0), () -> survivableBytes);
+        var needed = new NeededCopies(Environment.SYSTEM, node, (_, _) -> Optional.empty());
         for (int shard = 1; shard <= 3; shard++) {
-            guard.follow(new LedgerShard(shard, HashRange.ALL, Placement.on(MEMBERS), 0, 0, null));
+            needed.follow(new LedgerShard(shard, HashRange.ALL, Placement.on(MEMBERS), 0, 0, null));
         }
-        return guard;
+        return new LoadGuard(Environment.SYSTEM, needed, () -> new NodeMemory(4 * GIB, spareBytes, 0), () -> survivableBytes);
     }
 }

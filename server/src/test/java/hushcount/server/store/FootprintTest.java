@@ -28,6 +28,19 @@ class FootprintTest {
     }
 
     @Test
+    void garbageMakesRoomForWhatWaitsBelowTheLimit() {
+        live = 500;
+        garbage = 200;
+        footprint.makeRoom(START);
+        assertThat(footprint.spareBytes(0, START)).isEqualTo(500);
+        garbage = 200;
+        footprint.makeRoom(START + Duration.ofSeconds(14).toNanos());
+        assertThat(garbage).isEqualTo(200);
+        footprint.makeRoom(START + Duration.ofSeconds(15).toNanos());
+        assertThat(garbage).isZero();
+    }
+
+    @Test
     void memoryThatIsPromisedCountsAsUsed() {
         live = 700;
         assertThat(footprint.spareBytes(350, START)).isEqualTo(-50);
