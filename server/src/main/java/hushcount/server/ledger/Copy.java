@@ -102,12 +102,12 @@ final class Copy implements FeedServer.Source, Load {
 
     @Override
     public void giveUp() {
-        machine.putOffLoad(machine.listenerBytes());
+        machine.giveUp();
     }
 
     @Override
     public void takeUp() {
-        machine.putOffLoad(0);
+        machine.takeUp();
     }
 
     /**

@@ -25,10 +25,10 @@ final class LedgerFile implements AutoCloseable {
         this.out = new ChecksummedOutput(file, FORMAT);
     }
 
-    static Ledger read(Genesis genesis, Path scratch, Path file) throws IOException {
+    static Ledger read(Genesis genesis, Scratch scratch, Path file) throws IOException {
         boolean formatOne = ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE);
         try (var in = new ChecksummedInput(file, formatOne ? IN_FORMAT_ONE : FORMAT);
-                var rebuild = new Rebuild(genesis, new Scratch(scratch), formatOne)) {
+                var rebuild = new Rebuild(genesis, scratch, formatOne)) {
             while (in.hasMore()) {
                 rebuild.add(in.readSized());
             }

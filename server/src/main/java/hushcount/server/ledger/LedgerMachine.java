@@ -9,14 +9,11 @@ import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
-import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
-import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private static final String IMAGE_FILE = "ledger";
-    /** Beside an image with archived ids: their bytes, which a load puts on disk and not into memory. */
-    private static final String ARCHIVED_FILE = "archived";
-
-    private static final FileFormat ARCHIVED_FORMAT = new FileFormat("HCLA", 1);
 
     /** What the machine needs of its node. It holds its lock while it calls these. */
     interface Surroundings {
@@ -69,7 +62,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private final int shard;
     private final Path directory;
     /** For archived ids. All shards share it, since a child takes over files from its parent. */
-    private final Path scratch;
+    private final Scratch scratch;
 
     private final Surroundings surroundings;
     private final Outbox outbox;
@@ -86,9 +79,13 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
     private volatile long archivedBytes;
+    private volatile long heldArchiveBytes;
     private volatile long fenceFloor;
     private volatile boolean storesOnly;
+    /** Without the archived ids, since what those need depends on the disk. */
     private volatile long putOffBytes;
+
+    private volatile long putOffArchivedBytes;
     private volatile boolean lacksDisk;
     private volatile SplitCopier.Phase splitPhase = SplitCopier.Phase.IDLE;
 
@@ -99,6 +96,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             Origin origin,
             int shard,
             Path directory,
+            Scratch scratch,
             Surroundings surroundings,
             long mostUndoBytes) {
         this.mostUndoBytes = mostUndoBytes;
@@ -106,7 +104,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.origin = origin;
         this.shard = shard;
         this.directory = directory;
-        this.scratch = directory.resolveSibling("ids");
+        this.scratch = scratch;
         this.surroundings = surroundings;
         this.outbox = new Outbox(env, directory.resolve("outbox"));
         this.halves = new SplitCopier(genesis, scratch, directory.resolve("child"), surroundings, mostUndoBytes);
@@ -136,7 +134,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     /** About the size of a snapshot's image. */
     long imageBytes() {
-        return listenerBytes + archivedBytes;
+        return listenerBytes - heldArchiveBytes + archivedBytes;
     }
 
     SplitCopier.Phase splitPhase() {
@@ -223,12 +221,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             long archived = current().archivedBytes();
             return () -> {
                 write(image, snapshot);
-                if (archived > 0) {
-                    AtomicFile.write(
-                            snapshot.resolve(ARCHIVED_FILE),
-                            ARCHIVED_FORMAT,
-                            ByteBuffer.allocate(Long.BYTES).putLong(archived).array());
-                }
+                ArchivedBytes.write(snapshot, archived);
                 // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
                 for (Path file : inherited) {
                     Manifest.verifyVouched(file);
@@ -245,7 +238,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             ledger = restored;
             outbox.restart(restored.end(), snapshot);
             publish(restored);
-            surroundings.loadEnded(shard);
+            endLoad();
         }
     }
 
@@ -256,7 +249,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             close();
             for (Origin.Shard first : origin.shards()) {
                 if (first.id() == shard) {
-                    ledger = Ledger.empty(genesis, new Scratch(scratch), origin, first);
+                    ledger = Ledger.empty(genesis, scratch, origin, first);
                     outbox.restart(ledger.end(), null);
                     publish(ledger);
                 }
@@ -271,31 +264,41 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         }
     }
 
-    /** The size of a load that waits for memory; 0 if none does. */
+    /** The memory that a load waits for; 0 if none does. */
     long putOffBytes() {
-        return putOffBytes;
+        long bytes = putOffBytes;
+        return bytes == 0 ? 0 : bytes + scratch.overflowOf(putOffArchivedBytes);
     }
 
-    void putOffLoad(long bytes) {
-        putOffBytes = bytes;
+    /** Has its state dropped soon, and waits for the memory to load as much again. */
+    void giveUp() {
+        putOff(listenerBytes - heldArchiveBytes, archivedBytes);
+    }
+
+    void takeUp() {
+        putOffBytes = 0;
+    }
+
+    private void putOff(long bytes, long archived) {
+        putOffArchivedBytes = archived;
+        putOffBytes = Math.max(1, bytes);
     }
 
     @Override
     public boolean mayLoad(Optional<Path> snapshot) throws IOException {
         // If the file is missing, the restore finds the damage.
         Optional<Path> file = snapshot.map(LedgerMachine::stateFile).filter(Files::exists);
-        long bytes = file.isPresent() ? Files.size(file.get()) - archivedBytesBeside(file.get()) : 0;
-        if (putOffBytes == 0 && !surroundings.admitsLoad(shard, bytes - listenerBytes)) {
-            putOffLoad(Math.max(1, bytes));
+        long archived = file.isPresent() ? ArchivedBytes.read(snapshot.orElseThrow()) : 0;
+        long bytes = file.isPresent() ? Math.max(0, Files.size(file.get()) - archived) : 0;
+        if (putOffBytes == 0) {
+            // The load first drops the state that is here, with its files.
+            long overflow = scratch.expect(this, Math.max(0, archived - (archivedBytes - heldArchiveBytes)));
+            if (!surroundings.admitsLoad(shard, bytes + overflow - listenerBytes)) {
+                scratch.expectNothing(this);
+                putOff(bytes, archived);
+            }
         }
         return putOffBytes == 0;
-    }
-
-    private static long archivedBytesBeside(Path image) throws IOException {
-        Path file = image.resolveSibling(ARCHIVED_FILE);
-        return Files.exists(file)
-                ? ByteBuffer.wrap(AtomicFile.read(file, ARCHIVED_FORMAT)).getLong()
-                : 0;
     }
 
     @Override
@@ -336,8 +339,13 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try {
             dropState();
         } finally {
-            surroundings.loadEnded(shard);
+            endLoad();
         }
+    }
+
+    private void endLoad() {
+        scratch.expectNothing(this);
+        surroundings.loadEnded(shard);
     }
 
     private void dropState() throws IOException {
@@ -345,6 +353,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             standing = null;
             listenerBytes = 0;
             archivedBytes = 0;
+            heldArchiveBytes = 0;
             dropUnfinished();
             halves.dropLeaving();
             if (ledger != null) {
@@ -366,6 +375,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private void publish(Ledger changed) {
         listenerBytes = changed.listenerBytes();
         archivedBytes = changed.archivedBytes();
+        heldArchiveBytes = changed.heldArchiveBytes();
         fenceFloor = changed.fenceFloor();
         standing = changed.standing();
     }

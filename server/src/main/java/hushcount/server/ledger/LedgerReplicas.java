@@ -9,6 +9,7 @@ import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Topology;
@@ -41,6 +42,7 @@ final class LedgerReplicas {
     private final Genesis genesis;
     private final String self;
     private final Path directory;
+    private final Scratch ids;
     private final RaftHost raft;
     private final Map<Integer, Copy> copies;
     private final LedgerMachine.Surroundings surroundings;
@@ -60,6 +62,7 @@ final class LedgerReplicas {
             LeaderFitness fitness,
             NeededCopies needed,
             Path directory,
+            Scratch ids,
             RaftHost raft,
             Map<Integer, Copy> copies,
             LedgerMachine.Surroundings surroundings,
@@ -70,6 +73,7 @@ final class LedgerReplicas {
         this.fitness = fitness;
         this.needed = needed;
         this.directory = directory;
+        this.ids = ids;
         this.raft = raft;
         this.copies = copies;
         this.surroundings = surroundings;
@@ -82,7 +86,7 @@ final class LedgerReplicas {
         }
         leaving.values().removeIf(CompletableFuture::isDone);
         if (followedVersion == NO_VERSION && copies.isEmpty()) {
-            Directories.deleteTree(scratch());
+            Directories.deleteTree(scratchIn(directory));
         }
         // A controller that was rolled back may have forgotten shards that hold the only record of a day.
         if (!view.progress().halted()) {
@@ -162,7 +166,8 @@ final class LedgerReplicas {
                         genesis,
                         topology.origin(),
                         shard.id(),
-                        scratch().resolve("shard-" + shard.id()),
+                        scratchIn(directory).resolve("shard-" + shard.id()),
+ ids,
                         surroundings,
                         mostUndoBytes());
         needed.follow(shard);
@@ -242,7 +247,8 @@ final class LedgerReplicas {
         return Math.min(env.maxHeapBytes() / 16, 512 << 20);
     }
 
-    private Path scratch() {
+    /** What is in it does not outlast the process. */
+    static Path scratchIn(Path directory) {
         return directory.resolve("scratch");
     }
 

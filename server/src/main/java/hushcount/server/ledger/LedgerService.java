@@ -16,6 +16,7 @@ import hushcount.server.shuffle.feed.PeerFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
@@ -42,6 +43,8 @@ import java.util.function.LongSupplier;
 public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
 
+    private record SnapshotOf(int shard) {}
+
     private final Environment env;
     private final ClusterView cluster;
     private final Lease lease;
@@ -49,7 +52,8 @@ public final class LedgerService implements AutoCloseable {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
     private final LoadGuard loads;
-    private final SnapshotRoom snapshots;
+    private final DiskGuard disk;
+    private final Scratch ids;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
@@ -90,7 +94,8 @@ public final class LedgerService implements AutoCloseable {
         splits = new Splits(env, peers.self(), copies, cluster, clock);
         NeededCopies needed = new NeededCopies(env, peers.self(), new PeerLoads(env, peers, copies.values())::stage);
         loads = new LoadGuard(env, needed, capacity::memory, capacity::survivableBytes);
-        snapshots = new SnapshotRoom(disk);
+        this.disk = disk;
+        ids = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
         replicas = new LedgerReplicas(
                 env,
@@ -99,6 +104,7 @@ public final class LedgerService implements AutoCloseable {
                 fitness,
                 needed,
                 directory,
+                ids,
                 raft,
                 copies,
                 new Surroundings(raft),
@@ -183,6 +189,7 @@ public final class LedgerService implements AutoCloseable {
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
+        ids.forgetFailure();
         loads.review(copies.values());
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -261,12 +268,12 @@ public final class LedgerService implements AutoCloseable {
 
         @Override
         public boolean admitsCopy(int shard, long bytes, long replacedBytes) {
-            return snapshots.admits(shard, bytes, replacedBytes);
+            return disk.claim(new SnapshotOf(shard), bytes, replacedBytes);
         }
 
         @Override
         public void copyEnded(int shard) {
-            snapshots.release(shard);
+            disk.release(new SnapshotOf(shard));
         }
 
         @Override

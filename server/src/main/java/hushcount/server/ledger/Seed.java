@@ -45,7 +45,14 @@ final class Seed implements AutoCloseable {
         twin.become(split);
         while (step()) {}
         out.commit();
-        return twin.take();
+        Ledger state = twin.take();
+        try {
+            ArchivedBytes.write(snapshot, state.archivedBytes());
+        } catch (IOException e) {
+            state.close();
+            throw e;
+        }
+        return state;
     }
 
     @Override

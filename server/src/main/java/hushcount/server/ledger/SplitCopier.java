@@ -28,7 +28,7 @@ final class SplitCopier {
     private static final Logger LOG = LoggerFactory.getLogger(SplitCopier.class);
 
     private final Genesis genesis;
-    private final Path scratch;
+    private final Scratch scratch;
     private final Path seedDirectory;
     private final LedgerMachine.Surroundings surroundings;
     private final long mostHeapBytes;
@@ -38,7 +38,7 @@ final class SplitCopier {
 
     SplitCopier(
             Genesis genesis,
-            Path scratch,
+            Scratch scratch,
             Path seedDirectory,
             LedgerMachine.Surroundings surroundings,
             long mostHeapBytes) {
@@ -111,7 +111,7 @@ final class SplitCopier {
     }
 
     private Seed newSeed(Image image) throws IOException {
-        return new Seed(new Twin(genesis, new Scratch(scratch), image), seedDirectory);
+        return new Seed(new Twin(genesis, scratch, image), seedDirectory);
     }
 
     private void giveUpSeed(Throwable cause) {

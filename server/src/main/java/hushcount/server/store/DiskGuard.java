@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** Says when to refuse new events, so that the disk keeps room for seals, snapshots and repair. */
@@ -13,6 +15,7 @@ public final class DiskGuard {
 
     private final LongSupplier freeBytes;
     private final long reserveBytes;
+    private final Map<Object, Long> claimedBytes = new HashMap<>();
     private volatile long furtherReserveBytes;
 
     public DiskGuard(LongSupplier freeBytes, long reserveBytes) {
@@ -25,6 +28,11 @@ public final class DiskGuard {
         FileStore disk = Files.getFileStore(directory);
         return new DiskGuard(
                 () -> usableBytes(disk), Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / RESERVE_DIVISOR));
+    }
+
+    /** For a disk that never fills. */
+    public static DiskGuard none() {
+        return new DiskGuard(() -> Long.MAX_VALUE, 0);
     }
 
     /** A disk that does not answer has no room. */
@@ -44,6 +52,34 @@ public final class DiskGuard {
     /** What is free beyond the reserve; negative within it. Costs one system call. */
     public long roomBytes() {
         return freeBytes() - reserveBytes - furtherReserveBytes;
+    }
+
+    /** What is free beyond the reserve, and not claimed. */
+    public synchronized long unclaimedBytes() {
+        return roomBytes() - allClaimedBytes();
+    }
+
+    /**
+     * Keeps room for files until {@link #release}, if they stay out of the reserve and of other claims. Files that are no
+     * larger than those they replace may borrow from the reserve, since only that frees them.
+     */
+    public synchronized boolean claim(Object claimant, long bytes, long replacedBytes) {
+        release(claimant);
+        // An eighth more is for the logs, which go on growing.
+        boolean fits = allClaimedBytes() + bytes + bytes / 8 <= freeBytes()
+                && (bytes <= replacedBytes || bytes - replacedBytes <= unclaimedBytes());
+        if (fits) {
+            claimedBytes.put(claimant, bytes);
+        }
+        return fits;
+    }
+
+    public synchronized void release(Object claimant) {
+        claimedBytes.remove(claimant);
+    }
+
+    private long allClaimedBytes() {
+        return claimedBytes.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public boolean hasRoom() {

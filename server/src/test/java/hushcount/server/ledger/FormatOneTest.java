@@ -32,7 +32,7 @@ class FormatOneTest {
         Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
         try (FileSystem zip = FileSystems.newFileSystem(STORED);
                 Ledger ledger = LedgerFile.read(
-                        Fixtures.GENESIS, work, storedAgain ? store(zip.getPath(name)) : zip.getPath(name))) {
+                        Fixtures.GENESIS, Fixtures.SCRATCH, storedAgain ? store(zip.getPath(name)) : zip.getPath(name))) {
             for (var log = new ByteReader(Files.readAllBytes(zip.getPath(name + ".log"))); log.hasRemaining(); ) {
                 Ledger.Effects effects = ledger.apply(Entry.decode(log.readBytes()));
                 try (var _ = effects.split()) {
@@ -55,7 +55,7 @@ class FormatOneTest {
 
     private Path store(Path old) throws IOException {
         Path file = work.resolve("ledger");
-        try (Ledger ledger = LedgerFile.read(Fixtures.GENESIS, work, old);
+        try (Ledger ledger = LedgerFile.read(Fixtures.GENESIS, Fixtures.SCRATCH, old);
                 Image image = ledger.image();
                 var out = new LedgerFile(file)) {
             for (byte[] piece = image.next(); piece != null; piece = image.next()) {

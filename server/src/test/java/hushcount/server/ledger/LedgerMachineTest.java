@@ -17,7 +17,9 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.ReplicatedMachine.Remainder;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.Scratch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
@@ -40,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long T0 = Minutes.startMillis(NOON);
     private static final int LISTENERS = 5000;
+    private static final long RESERVE_BYTES = 1 << 30;
     private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
     private static final DayRules RULES = Fixtures.rules(DAY, new Caps(100, 2, 0));
 
@@ -49,11 +52,14 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     private @Nullable Ledger firstState;
     private boolean dropped;
     private long loadBytes;
+    private boolean admitsLoads = true;
+    private long freeBytes = Long.MAX_VALUE;
+    private final DiskGuard disk = new DiskGuard(() -> freeBytes, RESERVE_BYTES);
 
     @Test
     void entriesWaitForASnapshotThatTheyHaveLeftTooFarBehind() throws Exception {
         try (var machine = new LedgerMachine(
-                Environment.SYSTEM, GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), this, 100_000)) {
+                Environment.SYSTEM, GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), Fixtures.SCRATCH, this, 100_000)) {
             machine.reset();
             play(machine, 1);
             Path snapshot = Files.createDirectory(root.resolve("snapshot"));
@@ -123,16 +129,11 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     @Test
     void archivedIdsOutlastASnapshotAndASplitAndTakeNoRoomInALoad() throws Exception {
-        List<Event> events = IntStream.range(0, 400_000)
-                .mapToObj(id -> new Event(id % 40, id, T0, "t" + id))
-                .toList();
+        List<Event> events = heavyEvents();
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         try (var parent = machine(1);
                 var child = machine(2)) {
-            parent.reset();
-            parent.apply(
-                    0,
-                    new Entry(List.of(Fixtures.rules(RULES.day(), new Caps(50_000, 9, 0))), T0, 0, List.of()).encode());
+            beginWithLargeCaps(parent);
             assertThat(countIn(parent, events, Verdict.COUNTED)).isEqualTo(events.size());
             long memory = parent.listenerBytes();
             parent.snapshot(snapshot).write();
@@ -145,7 +146,11 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             parent.restore(snapshot);
             split(parent);
             claimFirstState(2).orElseThrow().close();
+            assertThat(child.mayLoad(Optional.of(root.resolve("seed")))).isTrue();
+            long expected = loadBytes;
             child.restore(root.resolve("seed"));
+            assertThat(expected).isBetween(1L, child.listenerBytes());
+            assertThat(Files.size(root.resolve("seed").resolve(Seed.FILE))).isGreaterThan(expected + 2L * events.size());
             int upper =
                     (int) events.stream().filter(event -> isUpper(event.user())).count();
             assertThat(countIn(child, events, Verdict.DUPLICATE))
@@ -153,6 +158,51 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
                     .isPositive();
             assertThat(countIn(parent, events, Verdict.DUPLICATE)).isEqualTo(events.size() - upper);
         }
+    }
+
+    @Test
+    void atTheDisksReserveIdsCountAsMemoryUntilThereIsRoom() throws Exception {
+        List<Event> events = heavyEvents();
+        long idBytes = 8L * events.size();
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (var machine = machine(1)) {
+            freeBytes = RESERVE_BYTES;
+            beginWithLargeCaps(machine);
+            assertThat(countIn(machine, events, Verdict.COUNTED)).isEqualTo(events.size());
+            machine.snapshot(snapshot).write();
+            Manifest.seal(snapshot);
+            machine.unload();
+
+            admitsLoads = false;
+            assertThat(machine.mayLoad(Optional.of(snapshot))).isFalse();
+            assertThat(machine.putOffBytes()).isEqualTo(loadBytes).isEqualTo(Files.size(snapshot.resolve("ledger")));
+            freeBytes = Long.MAX_VALUE;
+            assertThat(machine.putOffBytes()).isLessThan(loadBytes - idBytes);
+
+            freeBytes = RESERVE_BYTES;
+            machine.restore(snapshot);
+            while (machine.tidySome()) {}
+            assertThat(root.resolve("ids")).doesNotExist();
+            assertThat(countIn(machine, events, Verdict.DUPLICATE)).isEqualTo(events.size());
+            long memory = machine.listenerBytes();
+
+            freeBytes = Long.MAX_VALUE;
+            while (machine.tidySome()) {}
+            assertThat(machine.listenerBytes()).isLessThan(memory - idBytes);
+            assertThat(countIn(machine, events, Verdict.DUPLICATE)).isEqualTo(events.size());
+        }
+    }
+
+    private static List<Event> heavyEvents() {
+        return IntStream.range(0, 400_000)
+                .mapToObj(id -> new Event(id % 40, id, T0, "t" + id))
+                .toList();
+    }
+
+    private static void beginWithLargeCaps(LedgerMachine machine) throws IOException {
+        machine.reset();
+        machine.apply(
+                0, new Entry(List.of(Fixtures.rules(RULES.day(), new Caps(50_000, 9, 0))), T0, 0, List.of()).encode());
     }
 
     private static int countIn(LedgerMachine machine, List<Event> events, Verdict verdict) throws IOException {
@@ -246,6 +296,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
                 Fixtures.origin(NOON, 0),
                 shard,
                 root.resolve("shard-" + shard),
+                new Scratch(root.resolve("ids"), disk),
                 this,
                 1 << 20);
     }
@@ -296,7 +347,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     @Override
     public boolean admitsLoad(int shard, long bytes) {
         loadBytes = bytes;
-        return true;
+        return admitsLoads;
     }
 
     @Override

@@ -48,19 +48,19 @@ class SnapshotReserveTest {
 
     @Test
     void twoSnapshotsDoNotCountOnTheSameRoom() {
-        var room = new SnapshotRoom(new DiskGuard(() -> 1000, 700));
-        assertThat(room.admits(1, 200, 0)).isTrue();
-        assertThat(room.admits(2, 200, 0)).isFalse();
+        var room = new DiskGuard(() -> 1000, 700);
+        assertThat(room.claim(1, 200, 0)).isTrue();
+        assertThat(room.claim(2, 200, 0)).isFalse();
         room.release(1);
-        assertThat(room.admits(2, 200, 0)).isTrue();
+        assertThat(room.claim(2, 200, 0)).isTrue();
     }
 
     @Test
     void onlyASnapshotThatFreesAsMuchAsItTakesMayBorrowFromTheReserve() {
-        var room = new SnapshotRoom(new DiskGuard(() -> 500, 700));
-        assertThat(room.admits(1, 200, 199)).isFalse();
-        assertThat(room.admits(1, 200, 200)).isTrue();
-        assertThat(room.admits(1, 490, 2000)).isFalse();
+        var room = new DiskGuard(() -> 500, 700);
+        assertThat(room.claim(1, 200, 199)).isFalse();
+        assertThat(room.claim(1, 200, 200)).isTrue();
+        assertThat(room.claim(1, 490, 2000)).isFalse();
     }
 
     private static boolean isReady(BareLedgers ledgers) {

@@ -45,6 +45,10 @@ final class Days {
         return Arrays.stream(days).mapToLong(day -> day.table().archivedBytes()).sum();
     }
 
+    long heldArchiveBytes() {
+        return Arrays.stream(days).mapToLong(day -> day.table().heldArchiveBytes()).sum();
+    }
+
     ListenerDay get(int number) {
         return Objects.requireNonNull(find(number));
     }

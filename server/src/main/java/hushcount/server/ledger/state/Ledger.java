@@ -140,9 +140,14 @@ public final class Ledger implements AutoCloseable {
         return days.bytes();
     }
 
-    /** What their older ids take on disk, and in an image. */
+    /** What their older ids take in an image, and as a rule on disk. */
     public long archivedBytes() {
         return days.archivedBytes();
+    }
+
+    /** The part of that which is in the listeners' memory, because the disk had no room. */
+    public long heldArchiveBytes() {
+        return days.heldArchiveBytes();
     }
 
     /** Takes a short step that frees memory, and says whether there was one. It changes nothing that entries lead to. */

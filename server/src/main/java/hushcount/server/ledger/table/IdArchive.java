@@ -31,7 +31,7 @@ final class IdArchive {
     IdArchive(Home home, int[] counts) {
         starts = startsOf(counts);
         salt = home.salt();
-        file = new IdFile(home.scratch(), starts[counts.length]);
+        file = new IdFile(home.scratch(), home.pool(), starts[counts.length]);
         filter = new Region(home.pool(), Long.BYTES);
         filter.add(wordAt(file.size) + 1);
     }

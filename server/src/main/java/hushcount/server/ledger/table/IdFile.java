@@ -1,5 +1,7 @@
 package hushcount.server.ledger.table;
 
+import static hushcount.server.ledger.table.IdBlocks.BLOCK_BYTES;
+
 import hushcount.server.store.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +11,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * A fixed number of ids with their minutes, written once to a file with no name. Each block's checksum and first id stay
+ * A fixed number of ids with their minutes, written once to {@link IdBlocks}. Each block's checksum and first id stay
  * in memory. A failed or damaged read is an {@link UncheckedIOException}, so the copy starts again from its snapshot.
  *
  * <pre>
@@ -19,29 +21,24 @@ import java.util.zip.CRC32C;
 final class IdFile {
     static final int RECORD_BYTES = Long.BYTES + Character.BYTES;
 
-    private static final int BLOCK_BYTES = 4096;
     private static final int IN_BLOCK = BLOCK_BYTES / RECORD_BYTES;
     private static final int BLOCKS_AT_ONCE = 32;
     private static final int AT_ONCE = BLOCKS_AT_ONCE * IN_BLOCK;
 
     final int size;
 
-    private final Scratch.Space space;
+    private final IdBlocks store;
     private final int[] checksums;
     private final long[] firstIds;
     private ByteBuffer unwritten = blocks(BLOCKS_AT_ONCE);
     private int added;
     private int users = 1;
 
-    IdFile(Scratch scratch, int size) {
+    IdFile(Scratch scratch, PagePool pool, int size) {
         this.size = size;
         checksums = new int[Math.ceilDiv(size, IN_BLOCK)];
         firstIds = new long[checksums.length];
-        try {
-            space = scratch.open();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        store = new IdBlocks(scratch, pool, checksums.length);
     }
 
     /** Nothing can be read until all have been added. */
@@ -90,6 +87,15 @@ final class IdFile {
         }
     }
 
+    boolean isInMemory() {
+        return store.isInMemory();
+    }
+
+    /** Says whether it did. All ids must have been added. */
+    boolean moveToDisk() {
+        return store.moveToDisk();
+    }
+
     /** Keeps the file until one more {@link #release}. */
     void retain() {
         users++;
@@ -97,11 +103,7 @@ final class IdFile {
 
     void release() {
         if (--users == 0) {
-            try {
-                space.close();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            store.close();
         }
     }
 
@@ -110,25 +112,17 @@ final class IdFile {
             checksums[block] = checksum(unwritten, block - firstBlock);
             firstIds[block] = unwritten.getLong((block - firstBlock) * BLOCK_BYTES);
         }
-        try {
-            space.write(unwritten.limit((endBlock - firstBlock) * BLOCK_BYTES), (long) firstBlock * BLOCK_BYTES);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        store.append(unwritten.limit((endBlock - firstBlock) * BLOCK_BYTES));
         unwritten = added == size ? blocks(0) : unwritten.clear();
     }
 
     private ByteBuffer read(int firstBlock, ByteBuffer into) {
         int count = Math.min(into.capacity() / BLOCK_BYTES, checksums.length - firstBlock);
-        try {
-            space.read(into.clear().limit(count * BLOCK_BYTES), (long) firstBlock * BLOCK_BYTES);
-            for (int block = 0; block < count; block++) {
-                if (checksum(into, block) != checksums[firstBlock + block]) {
-                    throw new IOException("a scratch file of event ids is damaged");
-                }
+        store.read(firstBlock, into.clear().limit(count * BLOCK_BYTES));
+        for (int block = 0; block < count; block++) {
+            if (checksum(into, block) != checksums[firstBlock + block]) {
+                throw new UncheckedIOException(new IOException("a scratch file of event ids is damaged"));
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
         return into;
     }

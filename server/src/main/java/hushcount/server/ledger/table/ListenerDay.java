@@ -60,9 +60,14 @@ public final class ListenerDay implements AutoCloseable {
         return tables.stream().mapToLong(Slots::bytes).sum();
     }
 
-    /** What is on disk, and in a dump, beside that memory. */
+    /** What archived ids take in a dump, and as a rule on disk. */
     public long archivedBytes() {
         return tables.getFirst().archivedBytes();
+    }
+
+    /** The part of that which is in memory. */
+    public long heldArchiveBytes() {
+        return tables.getFirst().heldArchiveBytes();
     }
 
     /** Looks some of a block's events up. Their listeners must be in the range. */

@@ -62,11 +62,19 @@ final class Memory {
 
     static void copyTo(ByteWriter out, long from, int bytes) {
         int at = out.reserve(bytes);
-        MemorySegment.copy(ALL, JAVA_BYTE, from, out.array(), at, bytes);
+        copyTo(out.array(), at, from, bytes);
     }
 
     static void copyFrom(ByteReader in, long to, int bytes) {
-        MemorySegment.copy(in.array(), in.skip(bytes), ALL, JAVA_BYTE, to, bytes);
+        copyFrom(in.array(), in.skip(bytes), to, bytes);
+    }
+
+    static void copyTo(byte[] out, int at, long from, int bytes) {
+        MemorySegment.copy(ALL, JAVA_BYTE, from, out, at, bytes);
+    }
+
+    static void copyFrom(byte[] in, int at, long to, int bytes) {
+        MemorySegment.copy(in, at, ALL, JAVA_BYTE, to, bytes);
     }
 
     static void clear(long address, int bytes) {

@@ -200,7 +200,7 @@ final class Slot {
         filter.lines.clear();
     }
 
-    /** Moves the table's ids to the disk if that is worth the work, and says whether it did. A failure changes nothing. */
+    /** Moves the table's ids to the archive if that is worth the work, and says whether it did. A failure changes nothing. */
     boolean archiveIds() {
         double due = (archive == null ? 0 : archive.file.size) * ARCHIVE_GROWTH * (0.75 + stagger / 2);
         if (!layout.bounded() || layout.older() || ids.size() < Math.max(FEWEST_TO_ARCHIVE, due)) {
@@ -211,6 +211,11 @@ final class Slot {
         archive = merged;
         ids.clear();
         return true;
+    }
+
+    /** Says whether it did, which takes an archive in memory and a disk with room. */
+    boolean moveArchiveToDisk() {
+        return archive != null && archive.file.moveToDisk();
     }
 
     void dropArchive() {

@@ -113,6 +113,14 @@ final class Slots implements AutoCloseable {
         return bytes;
     }
 
+    long heldArchiveBytes() {
+        long bytes = 0;
+        for (Slot slot : byPlace) {
+            bytes += slot.archive != null && slot.archive.file.isInMemory() ? slot.archivedBytes() : 0;
+        }
+        return bytes;
+    }
+
     /** If ids expire, those of earlier minutes of the day no longer match. The minute never goes back. */
     void expireIdsBefore(int minute) {
         if (layout.bounded() && layout.older() && minute > firstLiveMinute) {
@@ -143,7 +151,7 @@ final class Slots implements AutoCloseable {
                 cut(place, early && slots.size() > 1 ? 2 : 1);
                 return true;
             }
-            if (slot.archiveIds() || slot.compact()) {
+            if (slot.archiveIds() || slot.moveArchiveToDisk() || slot.compact()) {
                 slot.lists.lines.listIn(chunks, place);
                 var _ = pool.shrink();
                 return true;

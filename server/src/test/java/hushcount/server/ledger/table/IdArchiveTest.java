@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Scratch;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,31 +46,50 @@ class IdArchiveTest {
             assertThat(slot.archiveIds()).isTrue();
 
             assertThat(slot.ids.size()).isZero();
-            for (int listener = 1; listener < COUNTS.length; listener++) {
-                for (int number = 0; number < 50_000; number++) {
-                    assertThat(slot.archivedMinute(listener, Scramble.of(number)))
-                            .isEqualTo(number < 2 * COUNTS[listener] ? (number + listener) % 1440 : -1);
-                }
-            }
+            assertHolds(slot, 2);
         }
     }
 
     @Test
     void idsStayInMemoryWhileNoFileCanBeMade() throws IOException {
         Path obstacle = Files.createFile(work.resolve("ids"));
-        try (Slots slots = slots(obstacle)) {
+        var scratch = new Scratch(obstacle);
+        try (Slots slots = slots(scratch)) {
             add(slots.last(), 0);
-            assertThatThrownBy(slots::tidy).isInstanceOf(UncheckedIOException.class);
-            assertThat(slots.last().ids.size()).isEqualTo(IntStream.of(COUNTS).sum());
+            while (slots.tidy()) {}
+            assertThat(slots.heldArchiveBytes()).isEqualTo(slots.archivedBytes()).isPositive();
+            assertHolds(slots.last(), 1);
 
             Files.delete(obstacle);
+            scratch.forgetFailure();
             assertThat(slots.tidy()).isTrue();
-            assertThat(slots.last().archivedMinute(1, Scramble.of(0))).isEqualTo(1);
+            assertThat(slots.heldArchiveBytes()).isZero();
+            assertHolds(slots.last(), 1);
         }
     }
 
     @Test
-    @KnownBug(ids = "H42", shownBy = "a load without room for scratch files")
+    void idsThatWereWrittenComeBackWhenTheDiskFillsUnderTheirFile() {
+        try (Slots slots = slots(takingOneWrite())) {
+            add(slots.last(), 0);
+            assertThat(slots.last().archiveIds()).isTrue();
+            assertThat(slots.last().moveArchiveToDisk()).isFalse();
+
+            assertThat(slots.heldArchiveBytes()).isEqualTo(slots.archivedBytes());
+            assertHolds(slots.last(), 1);
+        }
+    }
+
+    @Test
+    void twoLoadsDoNotCountOnTheSameDisk() {
+        var scratch = new Scratch(work, new DiskGuard(() -> 1000, 700));
+        assertThat(scratch.expect("first", 200)).isZero();
+        assertThat(scratch.expect("second", 200)).isEqualTo(100);
+        scratch.expectNothing("first");
+        assertThat(scratch.expect("second", 200)).isZero();
+    }
+
+    @Test
     void aDumpLoadsWhileNoFileCanBeMade() throws IOException {
         Path obstacle = Files.createFile(work.resolve("ids"));
         try (Slots slots = slots(work);
@@ -120,8 +139,47 @@ class IdArchiveTest {
         assertThat(openFiles()).isEmpty();
     }
 
-    private static Slots slots(Path scratch) {
-        Slots slots = new Slots(LAYOUT, 1, new Scratch(scratch));
+    private static void assertHolds(Slot slot, int rounds) {
+        for (int listener = 1; listener < COUNTS.length; listener++) {
+            for (int number = 0; number < 50_000; number++) {
+                assertThat(slot.archivedMinute(listener, Scramble.of(number)))
+                        .isEqualTo(number < rounds * COUNTS[listener] ? (number + listener) % 1440 : -1);
+            }
+        }
+    }
+
+    private Scratch takingOneWrite() {
+        return new Scratch(work) {
+            @Override
+            public Optional<Space> open(long bytes) {
+                return super.open(bytes).map(file -> new Space() {
+                    private int writes;
+
+                    @Override
+                    public boolean append(ByteBuffer blocks) {
+                        return ++writes == 1 && file.append(blocks);
+                    }
+
+                    @Override
+                    public void read(ByteBuffer into, long offset) throws IOException {
+                        file.read(into, offset);
+                    }
+
+                    @Override
+                    public void close() {
+                        file.close();
+                    }
+                });
+            }
+        };
+    }
+
+    private static Slots slots(Path directory) {
+        return slots(new Scratch(directory));
+    }
+
+    private static Slots slots(Scratch scratch) {
+        Slots slots = new Slots(LAYOUT, 1, scratch);
         slots.append(HashRange.ALL).begin();
         IntStream.range(1, COUNTS.length).forEach(listener -> slots.last().enter(listener, 0));
         return slots;
