@@ -1,14 +1,17 @@
-# H42: a restart on nearly full disks stops releases (open)
+# H42: a restart on nearly full disks stopped releases
 
 **Found by** a model that tried to break the fix of [A7](A7.md), and had not written it. 2.0.0 passes the same run.
 
 **How it showed.** Three nodes at 60,000 points held 1.6 million events of 60 listeners, with 6 MiB free on each disk, and published. All were killed, another program took the room
 that their scratch files had freed, and they started again. The ledgers had no leader, and nothing was published until room was made. Nothing was lost.
 
-**Cause.** A load writes the archive of ids to scratch files (`Dump.load`), and so does a replay (`Slot.archiveIds`). A failed write fails the copy. Nothing admits a load by the disk's room,
-and the repeated loads use up the reserve, so the log's writes fail too.
+**Cause.** A load, a replay and a split wrote the archive of ids to scratch files without asking for room, and a failed write failed the copy. The repeated loads used up the reserve, so the log's writes failed too.
 
-**Not fixed, and no fix was tried.** No verdict depends on where a replica holds its ids, so they could stay in memory while the disk has no room above its reserve.
-The guard on loads and the memory limit must then count them, since they now take archived ids to be on disk.
+**Fix.** A scratch file claims its room beyond the reserve, from the same account as a copied snapshot. Without room, or after a failed write, its blocks are in the table's memory (`IdBlocks`), where the limits count them.
+They move to the disk once it has room. The guard on loads counts the ids that the disk has no room for, and counts them anew while a load waits.
 
-**Test.** `IdArchiveTest.aDumpLoadsWhileNoFileCanBeMade`, marked `@KnownBug`. It covers the load, but neither the replay nor the reserve.
+**Seen.** The same run published at once, three times of three, and the disks kept their 6 MiB. So did the runs with one node killed, and with the room left free.
+
+**Cost.** At the reserve an id takes 10 bytes more of memory. A node that has neither the disk nor the memory puts the load off.
+
+**Tests.** `IdArchiveTest` and `LedgerMachineTest.atTheDisksReserveIdsCountAsMemoryUntilThereIsRoom`.
