@@ -15,6 +15,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.Day;
 import hushcount.server.view.Origin;
@@ -69,7 +70,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                 .toList();
         controller = new StandInController(viewOf(null));
         service = new CounterService(
-                Environment.SYSTEM, genesis, directory, controller, this, this, copier, _ -> Optional.empty(), metrics);
+                Environment.SYSTEM, genesis, directory, controller, this, this, copier, DiskGuard.none(), _ -> Optional.empty(), metrics);
     }
 
     CounterService service() {
@@ -121,7 +122,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         pulls.clear();
         metrics = new PrometheusRegistry();
         service = new CounterService(
-                Environment.SYSTEM, genesis, directory, controller, this, this, copier, _ -> Optional.empty(), metrics);
+                Environment.SYSTEM, genesis, directory, controller, this, this, copier, DiskGuard.none(), _ -> Optional.empty(), metrics);
         awaitSaved();
     }
 

@@ -20,6 +20,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
@@ -58,12 +59,13 @@ public final class CounterService implements AutoCloseable {
             Peers peers,
             DeltaFeed feed,
             FileCopier copier,
+            DiskGuard disk,
             LocalFiles files,
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
         copies = new Copies(env, directory, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
-        PeerFiles peerFiles = new PeerFiles(env, peers, copier, copies::get);
+        PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, views, driver::wake);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);

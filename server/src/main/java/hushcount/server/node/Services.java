@@ -115,7 +115,7 @@ public final class Services implements AutoCloseable {
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));
             counter = running.keep(new CounterService(
-                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, files, metrics));
+                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
             files.onArrival(counter::wake);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(

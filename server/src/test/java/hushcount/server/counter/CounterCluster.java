@@ -16,6 +16,7 @@ import hushcount.server.identity.Genesis.HashKey;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Day;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -48,6 +50,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     static final int SHARDS = 4;
     static final int DAY = 20_500;
     static final int MIDNIGHT = Minutes.firstOf(DAY);
+    private static final long RESERVE_BYTES = 1 << 30;
     private static final HashKey KEY = new HashKey(1, 2);
     static final Genesis GENESIS =
             new Genesis("test", KEY, KEY, KEY, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L);
@@ -55,6 +58,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     final ScriptedLedgers ledgers = new ScriptedLedgers(
             (key, day) -> Genesis.counterShardOf(new KeyHasher(KEY).hash(key), shardsOf(day)), this::shardsOf);
     final MemoryNetwork network = new MemoryNetwork();
+    final Set<String> withinReserve = ConcurrentHashMap.newKeySet();
 
     private final Path root;
     private final Random random;
@@ -101,6 +105,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 peers,
                 feed,
                 copier,
+                new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
                 new PrometheusRegistry());
         running.put(node, new Running(service, copier));

@@ -238,6 +238,51 @@ class RecoveryTest {
     }
 
     @Test
+    void withinTheDisksReserveAMemberCatchesUpButANewcomerTakesNothing() {
+        cluster.awaitWhole();
+        cluster.stop("n2");
+        cluster.playThrough(EVENING);
+        cluster.trim();
+        cluster.withinReserve.addAll(List.of("n2", "n4"));
+        cluster.start("n2");
+        cluster.awaitWhole();
+
+        cluster.start("n4");
+        cluster.place(new Placement(List.of("n1", "n2", "n3"), List.of("n2", "n3", "n4")));
+        await("the disk is reported", () -> troubles("n4").contains("the disk has no room"));
+        assertThat(cluster.file("n4", 0, DAY, "log")).doesNotExist();
+
+        cluster.withinReserve.clear();
+        expectOnlyFrom("n4", DAY);
+    }
+
+    @Test
+    void withinTheDisksReserveAClosedDayIsCopiedOnlyInPlaceOfADamagedOne() throws IOException {
+        cluster.playThrough(MORNING);
+        cluster.trim();
+        awaitArchives("n1", "n2", "n3");
+        cluster.withinReserve.addAll(List.of("n1", "n2", "n3"));
+        for (String node : List.of("n1", "n2", "n3")) {
+            cluster.stop(node);
+        }
+        Path missing = cluster.file("n1", 1, DAY, "archive");
+        Files.delete(missing);
+        Path archive = cluster.file("n1", 0, DAY, "archive");
+        flipByte(archive, Files.size(archive) / 2);
+        Path damaged = Files.copy(archive, root.resolve("damaged"));
+        List.of("n1", "n2", "n3").forEach(cluster::start);
+
+        await("the archive is replaced", () -> differ(archive, damaged));
+        assertThat(missing).doesNotExist();
+        try (InputStream backup = cluster.service("n1").backups().export(cluster.current(), DAY, 1)) {
+            assertThat(backup).isNotEmpty();
+        }
+
+        cluster.withinReserve.clear();
+        expectOnlyFrom("n1", DAY);
+    }
+
+    @Test
     void readsGoRoundASilentNodeAndFailWholeWithoutAnyCopy() {
         cluster.awaitWhole();
         cluster.place(Placement.on(List.of("n2", "n3")));

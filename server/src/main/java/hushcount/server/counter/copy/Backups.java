@@ -164,7 +164,7 @@ public final class Backups {
         ShardStore store = held.get();
         receiving.lock();
         try {
-            peerFiles.copy(sender, KIND, "", store.directory.scratch("restore"), file -> {
+            peerFiles.copy(sender, KIND, "", store.directory.scratch("restore"), PeerFiles.bytesOf(store, day), file -> {
                 FileChecks.checkArchive(file, shard, day, hasher, view);
                 store.installArchive(file, day);
             });

@@ -8,6 +8,7 @@ import hushcount.server.counter.file.DamageException;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.FileCopier.Offer;
 import hushcount.server.view.Publication;
@@ -17,6 +18,7 @@ import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lends a shard's files to its other holders, and takes theirs. What arrives is audited against the releases. */
 public final class PeerFiles {
+    /** In place of the bytes that a file replaces: it may take the disk's reserve whatever its size. */
+    private static final long ANY_SIZE = Long.MAX_VALUE;
+
     private static final int VERSION = 1;
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
     private static final String KIND = "counter";
@@ -41,6 +46,7 @@ public final class PeerFiles {
 
     private final Peers peers;
     private final FileCopier copier;
+    private final DiskGuard disk;
     private final IntFunction<Optional<ShardCopy>> copies;
 
     interface Use {
@@ -59,9 +65,10 @@ public final class PeerFiles {
     private record Reply(
             String node, byte @Nullable [] answer, @Nullable Throwable refusal) {}
 
-    public PeerFiles(Environment env, Peers peers, FileCopier copier, IntFunction<Optional<ShardCopy>> copies) {
+    public PeerFiles(Environment env, Peers peers, FileCopier copier, DiskGuard disk, IntFunction<Optional<ShardCopy>> copies) {
         this.peers = peers;
         this.copier = copier;
+        this.disk = disk;
         this.copies = copies;
         copier.serve(KIND, this::offer);
         peers.register(PeerMethod.COUNTER_FILES, this::answer);
@@ -70,9 +77,10 @@ public final class PeerFiles {
                 request -> CompletableFuture.supplyAsync(() -> position(request), env::spawn));
     }
 
-    /** Takes a peer's newest file, if it reaches past a minute. */
+    /** Takes a peer's newest file, if it reaches past a minute. Releases may wait for a member's, but not for a newcomer's. */
     void fetchNewest(ShardStore store, View view, int pastMinute) throws IOException {
-        fetch(others(store, view), name(store.shard(), NEWEST, pastMinute), store.directory.scratch(NEWEST), file -> {
+        boolean isMember = view.topology().counters().get(store.shard()).members().contains(peers.self());
+        fetch(others(store, view), name(store.shard(), NEWEST, pastMinute), store.directory.scratch(NEWEST), isMember ? ANY_SIZE : 0, file -> {
             boolean isLog = file.toString().endsWith(".log");
             Commit commit =
                     isLog ? FileChecks.checkLog(file, store, view) : FileChecks.checkArchive(file, store.hasher, view);
@@ -104,14 +112,15 @@ public final class PeerFiles {
     }
 
     void repair(ShardStore store, View view, int day) throws IOException {
-        fetchArchive(others(store, view), store.shard(), day, store.directory.scratch("repair"), file -> {
+        fetch(others(store, view), name(store.shard(), ARCHIVE, day), store.directory.scratch("repair"), bytesOf(store, day), file -> {
             FileChecks.checkArchive(file, store.shard(), day, store.hasher, view);
             store.installArchive(file, day);
         });
     }
 
+    /** For a file that is soon deleted again. */
     void fetchArchive(List<String> nodes, int shard, int day, Path scratch, Use use) throws IOException {
-        fetch(nodes, name(shard, ARCHIVE, day), scratch, use);
+        fetch(nodes, name(shard, ARCHIVE, day), scratch, ANY_SIZE, use);
     }
 
     /** False too if the node does not answer. */
@@ -129,11 +138,22 @@ public final class PeerFiles {
         withAnyOffer(nodes, name(shard, NOTHING, 0), errand);
     }
 
-    void copy(String node, String kind, String name, Path scratch, Use use) throws IOException {
+    /** What a day's archive would replace. */
+    static long bytesOf(ShardStore store, int day) throws IOException {
+        long bytes = 0;
+        for (Path file : List.of(store.directory.archive(day), store.directory.log(day))) {
+            bytes += Files.exists(file) ? Files.size(file) : 0;
+        }
+        return bytes;
+    }
+
+    /** Fails if the disk cannot spare the room; see {@link DiskGuard#claim}. */
+    void copy(String node, String kind, String name, Path scratch, long replacedBytes, Use use) throws IOException {
         try {
-            copier.fetch(node, kind, name, scratch);
+            copier.fetch(node, kind, name, scratch, bytes -> disk.claim(scratch, bytes, replacedBytes));
             use.arrived(Directories.list(scratch).getFirst());
         } finally {
+            disk.release(scratch);
             Directories.deleteTree(scratch);
         }
     }
@@ -144,8 +164,8 @@ public final class PeerFiles {
                 .toList();
     }
 
-    private void fetch(List<String> nodes, String name, Path scratch, Use use) throws IOException {
-        withAnyOffer(nodes, name, node -> copy(node, KIND, name, scratch, use));
+    private void fetch(List<String> nodes, String name, Path scratch, long replacedBytes, Use use) throws IOException {
+        withAnyOffer(nodes, name, node -> copy(node, KIND, name, scratch, replacedBytes, use));
     }
 
     private void withAnyOffer(List<String> nodes, String name, Errand errand) throws IOException {
