@@ -144,7 +144,7 @@ final class Producers implements AutoCloseable {
                     IngestService ingest = api.services().ingest;
                     EventBuffer buffer = ingest.newBuffer(plays.size());
                     text.readInto(buffer);
-                    return ingest.judge("producer", buffer, IngestService.PATIENCE);
+                    return ingest.judge("producer", buffer, IngestService.PATIENCE, _ -> {});
                 })
                 .orElseGet(() -> new Verdicts(plays.size()));
     }

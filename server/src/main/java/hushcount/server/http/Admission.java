@@ -4,6 +4,7 @@ import hushcount.server.admin.Refusal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -70,6 +71,7 @@ final class Admission {
         private long heldBytes;
         private long budgetedBytes;
         private boolean beyondBudget;
+        private CompletableFuture<?> sequel = CompletableFuture.completedFuture(null);
         /** For all its steps together, until it gives its memory back. */
         private long patienceNanos = FOR_MEMORY.toNanos();
 
@@ -129,8 +131,17 @@ final class Admission {
             }
         }
 
+        /** For work that goes on holding the request's memory if the request gives up waiting for it. */
+        void keepUntil(CompletableFuture<?> work) {
+            sequel = work;
+        }
+
         @Override
         public void close() {
+            var _ = sequel.whenComplete((_, _) -> leave());
+        }
+
+        private void leave() {
             synchronized (Admission.this) {
                 requests--;
                 if (--share.requests == 0) {

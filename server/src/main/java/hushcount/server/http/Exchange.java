@@ -5,6 +5,7 @@ import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -35,6 +36,11 @@ record Exchange(
     /** Claims heap until the answer is written, or refuses with 429. */
     void reserve(long bytes) throws InterruptedException {
         Objects.requireNonNull(caller).ticket().reserve(bytes);
+    }
+
+    /** Keeps what is reserved until that work is done too. */
+    void keepUntil(CompletableFuture<?> work) {
+        Objects.requireNonNull(caller).ticket().keepUntil(work);
     }
 
     /** Gives back all that was reserved. */

@@ -40,6 +40,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -199,10 +200,16 @@ public final class IngestService implements AutoCloseable {
         return engine().newBuffer(route().fields(), expectedEvents);
     }
 
-    /** Waits so long for the verdicts, and then says {@code retry}. The caller bounds the memory that such calls hold together. */
-    public Verdicts judge(String source, EventBuffer buffer, Duration patience) throws InterruptedException {
+    /**
+     * Waits so long for the verdicts, and then says {@code retry}. The caller bounds the memory that such calls hold together.
+     *
+     * @param heldUntil is told when the events will be let go, which may be after this has returned
+     */
+    public Verdicts judge(String source, EventBuffer buffer, Duration patience, Consumer<CompletableFuture<?>> heldUntil) throws InterruptedException {
         try {
-            Verdicts verdicts = awaitVerdicts(buffer, patience);
+            CompletableFuture<Verdicts> sent = engine().send(buffer);
+            heldUntil.accept(sent);
+            Verdicts verdicts = awaitVerdicts(sent, buffer.size(), patience);
             count("http", source, List.of(verdicts));
             return verdicts;
         } catch (IngestException | ExecutionException e) {
@@ -211,12 +218,12 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
-    private Verdicts awaitVerdicts(EventBuffer buffer, Duration patience)
+    private Verdicts awaitVerdicts(CompletableFuture<Verdicts> sent, int events, Duration patience)
             throws InterruptedException, ExecutionException {
         try {
-            return env.await(engine().send(buffer), patience);
+            return env.await(sent, patience);
         } catch (TimeoutException overdue) {
-            return new Verdicts(buffer.size());
+            return new Verdicts(events);
         }
     }
 

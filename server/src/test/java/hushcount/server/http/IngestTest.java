@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
@@ -18,9 +19,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -164,6 +169,28 @@ class IngestTest extends WithStagedNode {
         } finally {
             node.callsMayBegin.complete(null);
         }
+    }
+
+    @Test
+    @Lengthy
+    void requestsThatRanOutOfTimeKeepTheirShareWhileTheirEventsAreHeld() throws Exception {
+        int lane = 512;
+        Callable<StagedNode.Answer> send = () -> node.send(node.request("ingest", "/v1/events")
+                .header("Content-Type", NDJSON)
+                .timeout(Duration.ofMinutes(1))
+                .POST(BodyPublishers.ofString(event("1"))));
+        node.callsMayBegin = new CompletableFuture<>();
+        try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int held = 0; held < lane; ) {
+                for (var answer : senders.invokeAll(Collections.nCopies(Math.min(lane / 2, lane - held), send))) {
+                    held += answer.get().json().has("results") ? 1 : 0;
+                }
+            }
+            assertThat(send.call().status()).isEqualTo(429);
+        } finally {
+            node.callsMayBegin.complete(null);
+        }
+        Eventually.await("the lane", () -> send.call().status() == 200);
     }
 
     @Test
