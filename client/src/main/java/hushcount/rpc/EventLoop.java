@@ -15,12 +15,13 @@ import java.util.stream.IntStream;
 
 /** One of the few threads that read for all of a process's links, and finish the writes that did not fit at once. */
 final class EventLoop {
+    static final int COUNT = Bounds.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+
     private static final System.Logger LOG = System.getLogger(EventLoop.class.getName());
     private static final int READ_BYTES = 256 * 1024;
     private static final Duration SWEEP_GAP = Duration.ofSeconds(10);
     private static final Duration HOGGING = Duration.ofSeconds(2);
-    private static final List<EventLoop> LOOPS = IntStream.range(
-                    0, Bounds.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8))
+    private static final List<EventLoop> LOOPS = IntStream.range(0, COUNT)
             .mapToObj(EventLoop::start)
             .toList();
     private static final AtomicInteger TURN = new AtomicInteger();

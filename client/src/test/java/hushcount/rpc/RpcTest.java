@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -287,11 +288,11 @@ class RpcTest {
     @Test
     void aServerShowsLifeWhileARequestTricklesIn() throws Exception {
         try (Socket socket = greeted()) {
-            socket.getOutputStream().write(new Frame(Frame.REQUEST, ECHO, 1, new byte[10_000]).buffers()[0].array());
-            while (socket.getInputStream().available() == 0) {
+            socket.getOutputStream().write(new Frame(Frame.REQUEST, ECHO, 1, new byte[1 << 20]).buffers()[0].array());
+            Eventually.await("a sign of life", () -> {
                 socket.getOutputStream().write(0);
-                Thread.sleep(50);
-            }
+                return socket.getInputStream().available() > 0;
+            });
 
             assertThat(nextHeader(socket).type).isEqualTo(Frame.PONG);
         }
@@ -305,10 +306,15 @@ class RpcTest {
             served.incrementAndGet();
             return completedFuture(answer);
         });
+        List<Socket> others = new ArrayList<>();
         try (Socket socket = greeted()) {
+            socket.setTcpNoDelay(true);
+            while (others.size() < EventLoop.COUNT) {
+                others.add(greeted());
+            }
             for (int id = 0; id < 150; id++) {
                 write(socket, new Frame(Frame.REQUEST, 2, id, HELLO));
-                Thread.sleep(5);
+                awaitEveryEventLoop(others);
             }
             assertThat(served).hasValueLessThan(150);
 
@@ -316,6 +322,18 @@ class RpcTest {
                 assertThat(nextHeader(socket).id).isEqualTo(id);
                 socket.getInputStream().skipNBytes(answer.length);
             }
+        } finally {
+            for (Socket other : others) {
+                other.close();
+            }
+        }
+    }
+
+    /** Links take the loops in turn, so afterwards each loop has looked at its links again. */
+    private static void awaitEveryEventLoop(List<Socket> sockets) throws IOException {
+        for (Socket socket : sockets) {
+            socket.getOutputStream().write(Frame.of(Frame.PING, 0, "").buffers()[0].array());
+            assertThat(nextFrame(socket).type).isEqualTo(Frame.PONG);
         }
     }
 

@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +110,7 @@ class FullDiskIT {
                 "healing", status -> status.settled() && status.problems().isEmpty());
     }
 
-    private static void allAreFull(Drill drill) throws IOException, InterruptedException {
+    private static void allAreFull(Drill drill) throws IOException {
         for (LocalNode node : drill.running()) {
             fill(node, 0);
         }
@@ -127,8 +126,8 @@ class FullDiskIT {
         });
         drill.assertTakesNoEvents();
         Instant next = drill.now().plus(ofMinutes(1));
-        Thread.startVirtualThread(() -> drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)));
-        Thread.sleep(Duration.ofSeconds(5));
+        // It is answered once the cluster has got as far as its disks allow, or has given up.
+        assertThat(drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)).status()).isIn(200, 503);
         drill.assertUnchanged();
         for (LocalNode node : drill.running()) {
             empty(node);
