@@ -162,3 +162,5 @@ The first failures, in no order, were one total outside its interval where none 
 | `TotalLossIT` | Expects "admin begin" in the status, and no longer shows that a successor's backup does not displace the lost cluster's. | **Slightly looser**, by a model that had not written it |
 | `RosterOffersTest` | Forbids offers only from callers that may have been removed. | That model found it needed for H13 |
 | `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them |
+| `IdArchiveTest.idsStayInMemoryWhileNoFileCanBeMade` | Expected the failure that was H42. It now expects an archive in memory, checks every id, and again after the move to disk. | Not yet by another |
+| `RpcTest`, `FullDiskIT` | Three sleeps became waits for a condition ([T4](bugs/T4.md)). The assertions are the same. | Not yet by another |

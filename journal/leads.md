@@ -5,9 +5,8 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 ## Core
 - By reading, a Raft segment or snapshot that is deleted under a running node goes unnoticed, and a node that was added in a lost history gives no days back.
 - `declare-lost` while a minute is agreed and no counter has come as far. `declare-dead` after two of three disk images were put back.
-- A split's first state may count its archived ids as memory, and be put off for good. No test has a voter that forgets during a late vote.
+- No test has a voter that forgets during a late vote.
 - A rollback drops the hold of an unclaimed cluster, which may revive revoked tokens. A slow clock with five nodes, or beside `add-node`.
-- A request that runs out of time frees its memory while the engine still holds its events.
 - Stored format 3 has no folder in `cli/src/test/formats` yet. Its next release has a new salt, so that test needs fixed tags after the restart.
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.

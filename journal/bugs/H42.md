@@ -10,7 +10,8 @@ that their scratch files had freed, and they started again. The ledgers had no l
 **Fix.** A scratch file claims its room beyond the reserve, from the same account as a copied snapshot. Without room, or after a failed write, its blocks are in the table's memory (`IdBlocks`), where the limits count them.
 They move to the disk once it has room. The guard on loads counts the ids that the disk has no room for, and counts them anew while a load waits.
 
-**Seen.** The same run published at once, three times of three, and the disks kept their 6 MiB. So did the runs with one node killed, and with the room left free.
+**Seen.** The same run published all three minutes after the restart, and the disks kept their 6 MiB. So did the runs with one node killed, and with the room left free.
+In one of the two with a node killed, one copy failed once for lack of space and started again; that write was not traced.
 
 **Cost.** At the reserve an id takes 10 bytes more of memory. A node that has neither the disk nor the memory puts the load off.
 

@@ -14,10 +14,11 @@ A stand-in on a full node goes again once an earlier copy decides. The controlle
 
 **Failed attempt.** Without the 3 s and that return, a second copy stood in during a normal start, and its full node refused events.
 
-**Seen.** SEEN
+**Seen.** Twelve cuts in a row healed, in 14 to 30 s on a busy machine. After the kill of a first copy's node the next release came in 5 and 9 s, where the code before the fix had none in 100 s.
+The first fault was too rare for twelve cuts to prove its fix; `ShortMemoryTest` sets it up directly.
 
 **Cost.** A node gives up a loaded copy, so that shard has one deciding copy until memory is added. A first copy no longer overfills its node while another leads. A node that keeps a shard waiting collects garbage every 15 s.
 
-**Not covered.** A shard none of whose copies fits in 15/16 of its node's memory still waits. In these runs the stand-in took its node to between 834 and 842 MiB of the 843 allowed.
+**Not covered.** A shard none of whose copies fits in 15/16 of its node's memory still waits. In these runs the stand-in took its node to between 816 and 842 MiB of the 843 allowed.
 
 **Tests.** `ShortMemoryTest`, `LoadGuardTest.aCopyThatWasPutOffStandsInForADeadFirstCopy`, `StoringPlannerTest.aStoringCopyLoadsWhenBothOthersWaitForMemory` and `FootprintTest`.

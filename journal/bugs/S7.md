@@ -12,6 +12,10 @@
 **Cost.** A node without room for the catalogue answers reads with 503.
 
 **Snapshots.** Copies of ledgers' snapshots did not ask for room either. One now reserves its whole size, and may borrow from the disk's reserve only if it replaces at least as much,
-since a copy that only stores has no other way to shorten its log. So a member on a nearly full disk is not refilled, even if its group needs it. The controller's small snapshots and counters' files do not ask.
+since a copy that only stores has no other way to shorten its log. So a member on a nearly full disk is not refilled, even if its group needs it. The controller's small snapshots do not ask.
 
-**Tests.** `SharedFilesTest.onlyWhatReleasesNeedIsCopiedIntoTheReserve` and `atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay`, and `SnapshotReserveTest`.
+**Counters' files** claim their room from the same account (`DiskGuard.claim`), with the same rule. So a node at its reserve neither repairs nor restores a closed day that it lacks, and takes no moving shard.
+Two kinds may use the reserve, if they fit in what is free: a member's open day, for which releases may wait, and the file that a backup passes on. The upload of a restore, and a handover's
+draft, are deleted at once and do not ask.
+
+**Tests.** `SharedFilesTest.onlyWhatReleasesNeedIsCopiedIntoTheReserve` and `atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay`, `SnapshotReserveTest`, and the two `RecoveryTest.withinTheDisksReserve` tests, on real counters in one process.

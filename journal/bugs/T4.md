@@ -10,7 +10,8 @@ slept, and `PreferredKeysIT` publishes the release that its plan needs before th
 
 `LostLedgerIT` reads the nodes' logs until every copy has the entries. `KafkaIT` follows the connector's metrics through two turns to commit. `RpcTest` waits for a second ping, which comes only once the first is judged.
 
-**Still open.** `FullDiskIT` and two cases of `RpcTest` sleep to show that something does not happen, or to send slowly,
-which can miss a bug on a slow machine but cannot fail there. The tests that allow real noise six or seven deviations fail less than once in a million runs, and are unchanged.
+`RpcTest` also pings a link on every event loop between its requests, and trickles until the server shows life. `FullDiskIT` waits for the end of its order to move the clock.
+
+The tests that allow real noise six or seven deviations fail less than once in a million runs, and are unchanged.
 
 **Test.** `FixedSecretsIT`.

@@ -21,9 +21,8 @@ final class EventLoop {
     private static final int READ_BYTES = 256 * 1024;
     private static final Duration SWEEP_GAP = Duration.ofSeconds(10);
     private static final Duration HOGGING = Duration.ofSeconds(2);
-    private static final List<EventLoop> LOOPS = IntStream.range(0, COUNT)
-            .mapToObj(EventLoop::start)
-            .toList();
+    private static final List<EventLoop> LOOPS =
+            IntStream.range(0, COUNT).mapToObj(EventLoop::start).toList();
     private static final AtomicInteger TURN = new AtomicInteger();
 
     private final Selector selector;

@@ -17,7 +17,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -332,7 +331,8 @@ class RpcTest {
     /** Links take the loops in turn, so afterwards each loop has looked at its links again. */
     private static void awaitEveryEventLoop(List<Socket> sockets) throws IOException {
         for (Socket socket : sockets) {
-            socket.getOutputStream().write(Frame.of(Frame.PING, 0, "").buffers()[0].array());
+            socket.getOutputStream()
+                    .write(Frame.of(Frame.PING, 0, "").buffers()[0].array());
             assertThat(nextFrame(socket).type).isEqualTo(Frame.PONG);
         }
     }

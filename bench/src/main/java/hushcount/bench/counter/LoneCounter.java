@@ -70,7 +70,16 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                 .toList();
         controller = new StandInController(viewOf(null));
         service = new CounterService(
-                Environment.SYSTEM, genesis, directory, controller, this, this, copier, DiskGuard.none(), _ -> Optional.empty(), metrics);
+                Environment.SYSTEM,
+                genesis,
+                directory,
+                controller,
+                this,
+                this,
+                copier,
+                DiskGuard.none(),
+                _ -> Optional.empty(),
+                metrics);
     }
 
     CounterService service() {
@@ -122,7 +131,16 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         pulls.clear();
         metrics = new PrometheusRegistry();
         service = new CounterService(
-                Environment.SYSTEM, genesis, directory, controller, this, this, copier, DiskGuard.none(), _ -> Optional.empty(), metrics);
+                Environment.SYSTEM,
+                genesis,
+                directory,
+                controller,
+                this,
+                this,
+                copier,
+                DiskGuard.none(),
+                _ -> Optional.empty(),
+                metrics);
         awaitSaved();
     }
 

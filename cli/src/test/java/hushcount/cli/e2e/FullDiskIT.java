@@ -128,7 +128,9 @@ class FullDiskIT {
         drill.assertTakesNoEvents();
         Instant next = drill.now().plus(ofMinutes(1));
         // The order ends, well or badly, once the cluster has got as far as its disks allow.
-        CompletableFuture.runAsync(() -> drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)), Thread::startVirtualThread)
+        CompletableFuture.runAsync(
+                        () -> drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)),
+                        Thread::startVirtualThread)
                 .exceptionally(_ -> null)
                 .join();
         drill.assertUnchanged();

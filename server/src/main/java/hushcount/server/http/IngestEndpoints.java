@@ -94,7 +94,9 @@ final class IngestEndpoints {
             }
             events.add(event.timeMillis());
         }
-        Results.write(ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil), exchange.reply());
+        Results.write(
+                ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil),
+                exchange.reply());
     }
 
     private static Duration patienceLeft(LimitedBody body) {

@@ -205,7 +205,9 @@ public final class IngestService implements AutoCloseable {
      *
      * @param heldUntil is told when the events will be let go, which may be after this has returned
      */
-    public Verdicts judge(String source, EventBuffer buffer, Duration patience, Consumer<CompletableFuture<?>> heldUntil) throws InterruptedException {
+    public Verdicts judge(
+            String source, EventBuffer buffer, Duration patience, Consumer<CompletableFuture<?>> heldUntil)
+            throws InterruptedException {
         try {
             CompletableFuture<Verdicts> sent = engine().send(buffer);
             heldUntil.accept(sent);

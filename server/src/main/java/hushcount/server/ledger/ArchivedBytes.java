@@ -25,6 +25,8 @@ final class ArchivedBytes {
 
     static long read(Path snapshot) throws IOException {
         Path file = snapshot.resolve(FILE);
-        return Files.exists(file) ? ByteBuffer.wrap(AtomicFile.read(file, FORMAT)).getLong() : 0;
+        return Files.exists(file)
+                ? ByteBuffer.wrap(AtomicFile.read(file, FORMAT)).getLong()
+                : 0;
     }
 }

@@ -167,7 +167,7 @@ final class LedgerReplicas {
                         topology.origin(),
                         shard.id(),
                         scratchIn(directory).resolve("shard-" + shard.id()),
- ids,
+                        ids,
                         surroundings,
                         mostUndoBytes());
         needed.follow(shard);

@@ -73,7 +73,8 @@ public class Scratch {
 
     /** How much of so many bytes would find no room, beside those that are expected. */
     public synchronized long overflowOf(long bytes) {
-        long expected = expectedBytes.values().stream().mapToLong(Long::longValue).sum();
+        long expected =
+                expectedBytes.values().stream().mapToLong(Long::longValue).sum();
         return bytes == 0 ? 0 : bytes - Math.clamp(disk.unclaimedBytes() - expected, 0, bytes);
     }
 

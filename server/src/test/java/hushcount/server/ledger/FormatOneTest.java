@@ -32,7 +32,9 @@ class FormatOneTest {
         Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
         try (FileSystem zip = FileSystems.newFileSystem(STORED);
                 Ledger ledger = LedgerFile.read(
-                        Fixtures.GENESIS, Fixtures.SCRATCH, storedAgain ? store(zip.getPath(name)) : zip.getPath(name))) {
+                        Fixtures.GENESIS,
+                        Fixtures.SCRATCH,
+                        storedAgain ? store(zip.getPath(name)) : zip.getPath(name))) {
             for (var log = new ByteReader(Files.readAllBytes(zip.getPath(name + ".log"))); log.hasRemaining(); ) {
                 Ledger.Effects effects = ledger.apply(Entry.decode(log.readBytes()));
                 try (var _ = effects.split()) {

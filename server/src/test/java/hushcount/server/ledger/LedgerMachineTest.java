@@ -59,7 +59,14 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     @Test
     void entriesWaitForASnapshotThatTheyHaveLeftTooFarBehind() throws Exception {
         try (var machine = new LedgerMachine(
-                Environment.SYSTEM, GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), Fixtures.SCRATCH, this, 100_000)) {
+                Environment.SYSTEM,
+                GENESIS,
+                Fixtures.origin(NOON, 0),
+                1,
+                root.resolve("1"),
+                Fixtures.SCRATCH,
+                this,
+                100_000)) {
             machine.reset();
             play(machine, 1);
             Path snapshot = Files.createDirectory(root.resolve("snapshot"));
@@ -150,7 +157,8 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             long expected = loadBytes;
             child.restore(root.resolve("seed"));
             assertThat(expected).isBetween(1L, child.listenerBytes());
-            assertThat(Files.size(root.resolve("seed").resolve(Seed.FILE))).isGreaterThan(expected + 2L * events.size());
+            assertThat(Files.size(root.resolve("seed").resolve(Seed.FILE)))
+                    .isGreaterThan(expected + 2L * events.size());
             int upper =
                     (int) events.stream().filter(event -> isUpper(event.user())).count();
             assertThat(countIn(child, events, Verdict.DUPLICATE))

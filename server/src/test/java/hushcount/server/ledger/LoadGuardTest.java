@@ -110,6 +110,7 @@ class LoadGuardTest {
         for (int shard = 1; shard <= 3; shard++) {
             needed.follow(new LedgerShard(shard, HashRange.ALL, Placement.on(MEMBERS), 0, 0, null));
         }
-        return new LoadGuard(Environment.SYSTEM, needed, () -> new NodeMemory(4 * GIB, spareBytes, 0), () -> survivableBytes);
+        return new LoadGuard(
+                Environment.SYSTEM, needed, () -> new NodeMemory(4 * GIB, spareBytes, 0), () -> survivableBytes);
     }
 }

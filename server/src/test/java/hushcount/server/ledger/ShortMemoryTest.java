@@ -122,7 +122,9 @@ class ShortMemoryTest implements Clock {
     }
 
     private void pass(Duration time) {
-        for (long end = nanos + time.toNanos(); nanos < end; nanos += Duration.ofMillis(500).toNanos()) {
+        for (long end = nanos + time.toNanos();
+                nanos < end;
+                nanos += Duration.ofMillis(500).toNanos()) {
             for (Node node : nodes.values()) {
                 node.guard.review(node.copies.values());
             }
@@ -158,7 +160,8 @@ class ShortMemoryTest implements Clock {
 
         Node(String id) {
             needed = new NeededCopies(ShortMemoryTest.this, id, (node, shard) -> Optional.of(stage(node, shard)));
-            guard = new LoadGuard(ShortMemoryTest.this, needed, () -> new NodeMemory(3200, left() - 200, 0), this::left);
+            guard = new LoadGuard(
+                    ShortMemoryTest.this, needed, () -> new NodeMemory(3200, left() - 200, 0), this::left);
         }
 
         void putOffOthers() {
@@ -194,7 +197,8 @@ class ShortMemoryTest implements Clock {
             }
             boolean follows = shard.placement().members().stream()
                     .takeWhile(member -> !member.equals(node))
-                    .anyMatch(member -> ShortMemoryTest.this.stage(member, shard.id()).decides());
+                    .anyMatch(member ->
+                            ShortMemoryTest.this.stage(member, shard.id()).decides());
             return follows ? Stage.FOLLOWS : Stage.LEADS;
         }
 

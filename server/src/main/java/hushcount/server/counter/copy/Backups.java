@@ -164,10 +164,11 @@ public final class Backups {
         ShardStore store = held.get();
         receiving.lock();
         try {
-            peerFiles.copy(sender, KIND, "", store.directory.scratch("restore"), PeerFiles.bytesOf(store, day), file -> {
-                FileChecks.checkArchive(file, shard, day, hasher, view);
-                store.installArchive(file, day);
-            });
+            peerFiles.copy(
+                    sender, KIND, "", store.directory.scratch("restore"), PeerFiles.bytesOf(store, day), file -> {
+                        FileChecks.checkArchive(file, shard, day, hasher, view);
+                        store.installArchive(file, day);
+                    });
             return new byte[0];
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -65,7 +65,8 @@ public final class PeerFiles {
     private record Reply(
             String node, byte @Nullable [] answer, @Nullable Throwable refusal) {}
 
-    public PeerFiles(Environment env, Peers peers, FileCopier copier, DiskGuard disk, IntFunction<Optional<ShardCopy>> copies) {
+    public PeerFiles(
+            Environment env, Peers peers, FileCopier copier, DiskGuard disk, IntFunction<Optional<ShardCopy>> copies) {
         this.peers = peers;
         this.copier = copier;
         this.disk = disk;
@@ -79,20 +80,27 @@ public final class PeerFiles {
 
     /** Takes a peer's newest file, if it reaches past a minute. Releases may wait for a member's, but not for a newcomer's. */
     void fetchNewest(ShardStore store, View view, int pastMinute) throws IOException {
-        boolean isMember = view.topology().counters().get(store.shard()).members().contains(peers.self());
-        fetch(others(store, view), name(store.shard(), NEWEST, pastMinute), store.directory.scratch(NEWEST), isMember ? ANY_SIZE : 0, file -> {
-            boolean isLog = file.toString().endsWith(".log");
-            Commit commit =
-                    isLog ? FileChecks.checkLog(file, store, view) : FileChecks.checkArchive(file, store.hasher, view);
-            if (commit.identity().shard() != store.shard() || commit.lastSinceEpoch() <= pastMinute) {
-                throw new DamageException("it is not the file that was offered");
-            }
-            if (isLog) {
-                store.installLog(file, commit.identity().day());
-            } else {
-                store.installArchive(file, commit.identity().day());
-            }
-        });
+        boolean isMember =
+                view.topology().counters().get(store.shard()).members().contains(peers.self());
+        fetch(
+                others(store, view),
+                name(store.shard(), NEWEST, pastMinute),
+                store.directory.scratch(NEWEST),
+                isMember ? ANY_SIZE : 0,
+                file -> {
+                    boolean isLog = file.toString().endsWith(".log");
+                    Commit commit = isLog
+                            ? FileChecks.checkLog(file, store, view)
+                            : FileChecks.checkArchive(file, store.hasher, view);
+                    if (commit.identity().shard() != store.shard() || commit.lastSinceEpoch() <= pastMinute) {
+                        throw new DamageException("it is not the file that was offered");
+                    }
+                    if (isLog) {
+                        store.installLog(file, commit.identity().day());
+                    } else {
+                        store.installArchive(file, commit.identity().day());
+                    }
+                });
     }
 
     /** Where a new shard begins. Every shard of the day before has the same position, so they share the questions. */
@@ -112,10 +120,15 @@ public final class PeerFiles {
     }
 
     void repair(ShardStore store, View view, int day) throws IOException {
-        fetch(others(store, view), name(store.shard(), ARCHIVE, day), store.directory.scratch("repair"), bytesOf(store, day), file -> {
-            FileChecks.checkArchive(file, store.shard(), day, store.hasher, view);
-            store.installArchive(file, day);
-        });
+        fetch(
+                others(store, view),
+                name(store.shard(), ARCHIVE, day),
+                store.directory.scratch("repair"),
+                bytesOf(store, day),
+                file -> {
+                    FileChecks.checkArchive(file, store.shard(), day, store.hasher, view);
+                    store.installArchive(file, day);
+                });
     }
 
     /** For a file that is soon deleted again. */

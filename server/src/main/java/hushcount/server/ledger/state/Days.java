@@ -46,7 +46,9 @@ final class Days {
     }
 
     long heldArchiveBytes() {
-        return Arrays.stream(days).mapToLong(day -> day.table().heldArchiveBytes()).sum();
+        return Arrays.stream(days)
+                .mapToLong(day -> day.table().heldArchiveBytes())
+                .sum();
     }
 
     ListenerDay get(int number) {

@@ -56,7 +56,9 @@ final class IdBlocks {
 
     /** Says whether it did. A failure changes nothing. */
     boolean moveToDisk() {
-        Scratch.Space target = file == null && scratch.overflowOf(bytes) == 0 ? scratch.open(bytes).orElse(null) : null;
+        Scratch.Space target = file == null && scratch.overflowOf(bytes) == 0
+                ? scratch.open(bytes).orElse(null)
+                : null;
         if (target == null) {
             return false;
         }

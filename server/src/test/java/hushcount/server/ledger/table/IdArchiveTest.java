@@ -57,7 +57,9 @@ class IdArchiveTest {
         try (Slots slots = slots(scratch)) {
             add(slots.last(), 0);
             while (slots.tidy()) {}
-            assertThat(slots.heldArchiveBytes()).isEqualTo(slots.archivedBytes()).isPositive();
+            assertThat(slots.heldArchiveBytes())
+                    .isEqualTo(slots.archivedBytes())
+                    .isPositive();
             assertHolds(slots.last(), 1);
 
             Files.delete(obstacle);
