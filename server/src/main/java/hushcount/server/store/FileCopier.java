@@ -87,7 +87,7 @@ public final class FileCopier implements AutoCloseable {
             }
             long bytes = files.stream().mapToLong(Listed::size).sum();
             if (!fits.test(bytes)) {
-                throw new IOException("the disk has no room for the " + bytes + " bytes of " + name);
+                throw new IOException("this node's disk has no room for the " + bytes + " bytes of " + name);
             }
             Directories.create(target);
             Map<Path, Integer> checksums = new HashMap<>();

@@ -249,7 +249,7 @@ class RecoveryTest {
 
         cluster.start("n4");
         cluster.place(new Placement(List.of("n1", "n2", "n3"), List.of("n2", "n3", "n4")));
-        await("the disk is reported", () -> troubles("n4").contains("the disk has no room"));
+        await("the disk is reported", () -> troubles("n4").contains("disk has no room"));
         assertThat(cluster.file("n4", 0, DAY, "log")).doesNotExist();
 
         cluster.withinReserve.clear();

@@ -43,7 +43,11 @@ final class IdBlocks {
     void read(int firstBlock, ByteBuffer into) {
         if (file == null) {
             for (int at = 0; at < into.limit(); at += BLOCK_BYTES) {
-                Memory.copyTo(into.array(), at, memory.address(firstBlock + at / BLOCK_BYTES), BLOCK_BYTES);
+                Memory.copyTo(
+                        into.array(),
+                        into.arrayOffset() + at,
+                        memory.address(firstBlock + at / BLOCK_BYTES),
+                        BLOCK_BYTES);
             }
             return;
         }
@@ -94,7 +98,7 @@ final class IdBlocks {
 
     private void hold(ByteBuffer blocks) {
         for (int at = 0; at < blocks.limit(); at += BLOCK_BYTES) {
-            Memory.copyFrom(blocks.array(), at, memory.address(memory.add(1)), BLOCK_BYTES);
+            Memory.copyFrom(blocks.array(), blocks.arrayOffset() + at, memory.address(memory.add(1)), BLOCK_BYTES);
         }
     }
 }
