@@ -4,7 +4,7 @@ import hushcount.server.view.LedgerShard;
 
 /** A ledger copy, as far as its memory is concerned. */
 interface Load {
-    /** Nodes tell each other these by their order. */
+    /** Nodes tell each other these by name. */
     enum Stage {
         /** Stopped, or behind the restart gate. */
         OUT,

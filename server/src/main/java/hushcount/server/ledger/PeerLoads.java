@@ -33,8 +33,8 @@ final class PeerLoads {
         this.peers = peers;
         peers.register(PeerMethod.LEDGER_LOADS, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION);
-            own.forEach(load ->
-                    answer.writeVarint(load.shard().id()).writeByte(load.stage().ordinal()));
+            own.forEach(load -> answer.writeVarint(load.shard().id())
+                    .writeString(load.stage().name()));
             return CompletableFuture.completedFuture(answer.toByteArray());
         });
     }
@@ -60,7 +60,7 @@ final class PeerLoads {
         in.expectVersion(VERSION, "an answer about loads");
         Map<Integer, Load.Stage> stages = new HashMap<>();
         while (in.hasRemaining()) {
-            stages.put(in.readVarint(), Load.Stage.values()[in.readByte()]);
+            stages.put(in.readVarint(), Load.Stage.valueOf(in.readString()));
         }
         return stages;
     }
