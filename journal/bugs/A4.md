@@ -22,3 +22,6 @@ A model that tested the commands, and had not written this fix, gave one title o
 
 A row of another width is now a header only if records came before it, none of them spelled a column's name, and a sound record that is not like a header follows it. Else it is refused by its line.
 So a joined file of other columns without records is refused too. **Test:** `aRaggedRecordThatSpellsColumnNamesIsNoHeader`.
+
+The same model joined a file with semicolons to one of a single column, and one whose header spelled the only field in another case. Both headers were read as keys. The first is now a header, and the second is refused.
+That also refuses a look-up by one field whose file has, after other records, a first cell such as the title "Track". **Tests:** `theLaterHeaderOfAFileOfOneFieldIsNoKey` and `aRowThatSpellsTheOnlyFieldInAnotherCaseIsRefusedUnlessRecordsDoSo`.

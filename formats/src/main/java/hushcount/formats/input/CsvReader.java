@@ -190,7 +190,15 @@ final class CsvReader implements EventReader {
         }
         List<String> cells = namesIn(wholeRow);
         if (keyRows != null) {
-            return keyRows.isHeader(columns, cells, fitsHeader, () -> new KeyFileRows.Place(line, row.text()));
+            // A file of one column shows no separator, so a file that was joined to it may have any.
+            List<String> cut = cells.size() == 1 ? CsvHeader.splitAtAnySeparator(cells.getFirst()) : cells;
+            boolean joined =
+                    cut.size() > cells.size() && cut.stream().anyMatch(cell -> CsvHeader.namesSource(cell, layout));
+            return keyRows.isHeader(
+                    columns,
+                    joined ? cut : cells,
+                    fitsHeader && !joined,
+                    () -> new KeyFileRows.Place(line, row.text()));
         }
         return CsvHeader.isHeader(cells, layout)
                 && cells.stream()

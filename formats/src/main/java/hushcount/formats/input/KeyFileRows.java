@@ -43,7 +43,7 @@ final class KeyFileRows {
         if (header.hasSameNames(cells)) {
             return beginsFile();
         }
-        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(header, cells);
+        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(cells);
         if (likeHeader || !fitsHeader) {
             requireConfirmedHeader();
         }
@@ -94,7 +94,7 @@ final class KeyFileRows {
         return repeated > 0 && firstTime <= 1 && !inReadColumn;
     }
 
-    private boolean namesTheOnlySource(CsvHeader header, List<String> cells) {
-        return layout.sources().size() == 1 && cells.stream().anyMatch(header::isSpellingOfFirstSource);
+    private boolean namesTheOnlySource(List<String> cells) {
+        return layout.sources().size() == 1 && cells.stream().anyMatch(cell -> CsvHeader.namesSource(cell, layout));
     }
 }

@@ -215,9 +215,25 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"track\na\ntrack\nb", "track,album\na,x\nalbum,track\ny,b", "track\na\nnote,track\nx,b"})
+    @ValueSource(
+            strings = {
+                "track\na\ntrack\nb",
+                "track,album\na,x\nalbum,track\ny,b",
+                "track\na\nnote,track\nx,b",
+                "track\na\ntrack;title\nb;x",
+                "track\na\nTitle\tTrack\nx\tb"
+            })
     void theLaterHeaderOfAFileOfOneFieldIsNoKey(String file) throws IOException {
         assertThat(readKeys(file, List.of("track"))).containsExactly("a", "b");
+    }
+
+    @Test
+    void aRowThatSpellsTheOnlyFieldInAnotherCaseIsRefusedUnlessRecordsDoSo() throws IOException {
+        assertThatThrownBy(() -> readKeys("track,title\na,x\nName,Track\ny,b", List.of("track")))
+                .hasMessageContainingAll("line 3", "a record or another file's header");
+        assertThat(readKeys("track,kind\na,Track\nb,Video\nc,Track", List.of("track")))
+                .containsExactly("a", "b", "c");
+        assertThat(readKeys("track\na;b\nc", List.of("track"))).containsExactly("a;b", "c");
     }
 
     @Test
