@@ -148,6 +148,31 @@ final class EntryLog extends RaftLogBase {
         }
     }
 
+    /** Throws if a segment with synced entries is missing or, if it reads them all, one of those is damaged on the disk. */
+    void checkStored(boolean readsAll) throws IOException {
+        long last = index.syncedIndex();
+        long checkedThrough = -1;
+        for (long at = index.first(); at <= last; at++) {
+            Slot slot = index.get(at);
+            LogWriter.Place place = slot != null && slot.synced.isDone() ? slot.place : null;
+            try {
+                if (place != null && at > checkedThrough) {
+                    checkedThrough = place.checkSegment().last();
+                }
+                if (place != null && readsAll) {
+                    var _ = place.read(at);
+                }
+            } catch (IOException e) {
+                if (Objects.equals(slot, index.get(at))) {
+                    throw e;
+                }
+            }
+            if (!readsAll) {
+                at = Math.clamp(checkedThrough, at, last);
+            }
+        }
+    }
+
     @Override
     protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, @Nullable TransactionContext unused) {
         checkLogState();

@@ -109,7 +109,7 @@ record LogSegment(Path file, long first, long last) {
 
     void delete() throws IOException {
         Files.deleteIfExists(summaryFile());
-        Files.delete(file);
+        Files.deleteIfExists(file);
     }
 
     boolean isOpen() {
@@ -126,6 +126,12 @@ record LogSegment(Path file, long first, long last) {
         } catch (DamagedFileException e) {
             return false;
         }
+    }
+
+    boolean hasHeader(FileChannel channel) throws IOException {
+        byte[] header = new byte[HEADER.length];
+        return DiskReads.attempt(file, () -> FileChannels.readFully(channel, ByteBuffer.wrap(header), 0))
+                && Arrays.equals(header, HEADER);
     }
 
     /** Shows the visitor each entry that passes its checks. */

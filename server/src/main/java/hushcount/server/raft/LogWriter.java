@@ -35,7 +35,10 @@ final class LogWriter {
 
         private synchronized void endAt(Path directory, long last) throws IOException {
             LogSegment closed = LogSegment.closed(directory, segment.first(), last);
-            Files.move(segment.file(), closed.file(), StandardCopyOption.ATOMIC_MOVE);
+            // One that was deleted is left to the FileWatch, since a failure here would cost the state in memory too.
+            if (!Files.notExists(segment.file())) {
+                Files.move(segment.file(), closed.file(), StandardCopyOption.ATOMIC_MOVE);
+            }
             segment = closed;
         }
     }
@@ -49,6 +52,17 @@ final class LogWriter {
                 return segment.readRecord(channel, offset, length, index)
                         .orElseThrow(
                                 () -> new DamagedFileException(segment.file(), "entry " + index + " fails its checks"));
+            }
+        }
+
+        /** Throws unless its segment is there, and begins as one. Returns the segment. */
+        LogSegment checkSegment() throws IOException {
+            try (FileChannel channel = file.open()) {
+                LogSegment segment = file.segment();
+                if (!segment.hasHeader(channel)) {
+                    throw new DamagedFileException(segment.file(), "its header fails its checks");
+                }
+                return segment;
             }
         }
     }

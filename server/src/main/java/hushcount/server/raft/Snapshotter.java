@@ -113,7 +113,7 @@ final class Snapshotter {
             // Applying waits for a snapshot that falls far behind it.
             (run.isLeader() ? Urgency.VERDICT : Urgency.BULK).adopt();
             try {
-                write(driver);
+                writeAsAsked(driver);
             } finally {
                 Urgency.BULK.adopt();
                 nodeTurn.release();
@@ -125,10 +125,21 @@ final class Snapshotter {
     void writeNow(RatisRun run) throws IOException, InterruptedException {
         nodeTurn.acquire();
         try {
-            write(run.driver());
+            write(run.driver(), false);
         } finally {
             nodeTurn.release();
         }
+    }
+
+    /** Replaces the snapshot and the applied part of the log from the machine's memory. The run can go on if this fails. */
+    void replaceFiles(RatisRun run) throws IOException, InterruptedException {
+        run.log().closeSegment();
+        try {
+            writeNow(run);
+        } finally {
+            Directories.deleteTree(files.draft());
+        }
+        run.log().purgeThrough(Long.MAX_VALUE);
     }
 
     /** For a run that does not decide: shortens its log with another replica's snapshot of entries that it has passed. */
@@ -167,10 +178,22 @@ final class Snapshotter {
         purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos()));
     }
 
-    private void write(MachineDriver driver) throws IOException {
+    private void writeAsAsked(MachineDriver driver) throws IOException {
         boolean routine = !requested && !hurried && !isErasing();
         requested = false;
         hurried = false;
+        try {
+            write(driver, routine);
+        } catch (IOException | RuntimeException e) {
+            // The replica starts again, and on a nearly full disk should serve for a while before the next try.
+            requested = true;
+            notBeforeNanos =
+                    System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
+            throw e;
+        }
+    }
+
+    private void write(MachineDriver driver, boolean routine) throws IOException {
         // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
         if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
             purgeAfter(Duration.ZERO);
@@ -189,11 +212,7 @@ final class Snapshotter {
             }
             files.adopt(files.draft());
         } catch (IOException | RuntimeException e) {
-            // The replica starts again, and on a nearly full disk should serve for a while before the next try.
-            requested = true;
             erasureRequested.compareAndSet(false, erases);
-            notBeforeNanos =
-                    System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
             throw e;
         }
         written.inc();

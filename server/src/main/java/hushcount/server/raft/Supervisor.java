@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -39,6 +40,7 @@ final class Supervisor {
     private final AtomicReference<@Nullable Imposition> override = new AtomicReference<>();
     private volatile GroupView view;
     private volatile @Nullable RatisRun run;
+    private volatile @Nullable FileWatch watch;
     private volatile String problem = "starting";
 
     Supervisor(
@@ -70,6 +72,11 @@ final class Supervisor {
     /** Why there is no run. */
     String problem() {
         return problem;
+    }
+
+    /** See {@link FileWatch#problem}. */
+    String damage() {
+        return Optional.ofNullable(watch).map(FileWatch::problem).orElse("");
     }
 
     GroupView view() {
@@ -175,6 +182,7 @@ final class Supervisor {
                 current.allowElections();
             }
             parts.snapshotter().step(current);
+            Objects.requireNonNull(watch).step();
         }
     }
 
@@ -198,6 +206,7 @@ final class Supervisor {
         try {
             recoverFiles();
             var started = new RatisRun(parts, machine, view);
+            watch = new FileWatch(parts, started);
             run = started;
             return started;
         } finally {

@@ -22,6 +22,10 @@ public final class Manifest {
 
     public record Entry(Path file, long size, int checksum) {}
 
+    private interface Checksums {
+        int of(Entry entry) throws IOException;
+    }
+
     private Manifest() {}
 
     /** Notes a finished file's CRC32C beside it, so that {@link #seal} need not read the file. */
@@ -53,11 +57,19 @@ public final class Manifest {
 
     /** @param known the CRC32C of files that have just been written, and so are not read back */
     static void verify(Path directory, Map<Path, Integer> known) throws IOException {
+        verify(directory, entry -> known.containsKey(entry.file()) ? known.get(entry.file()) : checksum(entry.file()));
+    }
+
+    /** As {@link #verify(Path)}, but reads no file, and so finds only those that are missing or have another size. */
+    public static void verifySizes(Path directory) throws IOException {
+        verify(directory, Entry::checksum);
+    }
+
+    private static void verify(Path directory, Checksums checksums) throws IOException {
         try {
             for (Entry entry : entriesOf(directory)) {
                 Path file = entry.file();
-                if (entry.size() != Files.size(file)
-                        || entry.checksum() != (known.containsKey(file) ? known.get(file) : checksum(file))) {
+                if (entry.size() != Files.size(file) || entry.checksum() != checksums.of(entry)) {
                     throw new DamagedFileException(file, "it differs from its directory's manifest");
                 }
             }

@@ -1,0 +1,119 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.Lengthy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Files are harmed under running replicas, in groups that log too little for a snapshot to replace them. */
+@Lengthy
+@Execution(ExecutionMode.CONCURRENT)
+class FileWatchTest {
+    enum Harm {
+        DELETED_SNAPSHOT("numbers"),
+        ROTTEN_SNAPSHOT("numbers"),
+        DELETED_SEGMENT("log_\\d.*"),
+        ROTTEN_SEGMENT("log_\\d.*"),
+        DELETED_OPEN_SEGMENT("log_inprogress_.*"),
+        ROTTEN_OPEN_SEGMENT("log_inprogress_.*");
+
+        private final String files;
+
+        Harm(String files) {
+            this.files = files;
+        }
+
+        void strike(TestGroup group, String node) throws IOException {
+            for (Path file : group.files(node, files)) {
+                if (name().startsWith("DELETED")) {
+                    Files.delete(file);
+                } else {
+                    DamageTest.flipAByte(file);
+                }
+            }
+        }
+    }
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @EnumSource
+    void theOnlyCopyIsReplacedFromMemory(Harm harm) throws IOException {
+        try (var group = filled("a")) {
+            harmAndAwaitMending(group, "a", harm);
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void copiesThatAreHarmedInTurnSurviveARestartOfAll(Harm harm) throws IOException {
+        try (var group = filled("a", "b", "c")) {
+            group.unload("c");
+            for (String node : List.of("c", "b", "a")) {
+                harmAndAwaitMending(group, node, harm);
+            }
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    @Test
+    void theOnlyCopyServesAndSaysSoWhileItCannotBeReplaced() throws IOException {
+        try (var group = filled("a")) {
+            group.node("a").machine().beforeWriting = () -> {
+ throw new IOException("No space left on device");
+};
+            Harm.DELETED_SNAPSHOT.strike(group, "a");
+            group.awaitProblem("a", "damaged");
+            group.assertNothingLost();
+
+            group.node("a").machine().beforeWriting = ReplicatedMachine.Remainder.NONE;
+            group.await("the mending", () -> group.status("a").problem().isEmpty());
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    private TestGroup filled(String... members) {
+        var group = new TestGroup(Rig.ratis(root), members).startAll();
+        group.assertNothingLost();
+        for (String node : members) {
+            group.node(node).replica().snapshotSoon();
+            group.await("a purged log", () -> group.files(node, "log_.*").isEmpty());
+        }
+        // Three to a segment.
+        group.write(5, 10 << 10);
+        group.assertNothingLost();
+        return group;
+    }
+
+    private static void harmAndAwaitMending(TestGroup group, String node, Harm harm) throws IOException {
+        assertThat(group.files(node, harm.files)).isNotEmpty();
+        ReplicaFiles files = ((RatisReplica) group.node(node).replica()).files();
+        long last = group.status(group.leader()).lastIndex();
+        group.await("its log", () -> holdAll(files, last));
+        harm.strike(group, node);
+        group.await(node + " to replace its files", () -> holdAll(files, last) && group.isOpen(node));
+    }
+
+    private static boolean holdAll(ReplicaFiles files, long last) {
+        try {
+            return StoredReplica.lastEntry(files).getIndex() >= last && files.areSound();
+        } catch (IOException changedMeanwhile) {
+            return false;
+        }
+    }
+}
