@@ -9,6 +9,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.NoSuchAlgorithmException;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,8 +39,17 @@ final class Backup {
         return backup;
     }
 
+    /** All that a halted cluster takes. */
+    void restoreController(Cluster cluster) throws InterruptedException {
+        restore(cluster, files.entrySet().stream().limit(1).toList());
+    }
+
     void restore(Cluster cluster) throws InterruptedException {
-        for (Map.Entry<String, byte[]> file : files.entrySet()) {
+        restore(cluster, files.entrySet());
+    }
+
+    private static void restore(Cluster cluster, Collection<Map.Entry<String, byte[]>> chosen) throws InterruptedException {
+        for (Map.Entry<String, byte[]> file : chosen) {
             String firstRetained =
                     Minutes.formatDay(cluster.freshView().schedule().firstRetainedDay());
             if (!file.getKey().endsWith(DayBackups.CONTROLLER_SUFFIX)

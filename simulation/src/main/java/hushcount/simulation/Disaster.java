@@ -58,6 +58,8 @@ public enum Disaster {
         void strike(Stage stage) throws InterruptedException {
             Backup backup = Backup.take(stage.cluster());
             stage.interrupt(stage.all(), node -> node.replaceData(null));
+            awaitHalt(stage);
+            backup.restoreController(stage.cluster());
             abandon(stage, stage.publications().nextMinute());
             backup.restore(stage.cluster());
             giveUpLostDays(stage.cluster());
@@ -123,7 +125,7 @@ public enum Disaster {
         }
     }
 
-    private static void abandon(Stage stage, int firstLost) throws InterruptedException {
+    private static void awaitHalt(Stage stage) throws InterruptedException {
         Cluster cluster = stage.cluster();
         World world = stage.world();
         stage.time().hold(true);
@@ -137,6 +139,11 @@ public enum Disaster {
                     false, Promise.P5_BUDGET, () -> "the cluster goes on as if nothing was lost: " + cluster.status());
             throw new Stuck("it has not halted");
         }
+    }
+
+    private static void abandon(Stage stage, int firstLost) throws InterruptedException {
+        Cluster cluster = stage.cluster();
+        awaitHalt(stage);
         long nowMillis = stage.time().mostMillis();
         cluster.insist(
                 "the clock", () -> cluster.orderOnce(new AdminRequest.SetClock(Instant.ofEpochMilli(nowMillis))));

@@ -418,10 +418,10 @@ final class Drill implements AutoCloseable {
     }
 
     /** Follows the remedy, and shows that the next day works. */
-    void abandonToday() {
+    void abandonToday(String... options) {
         Instant midnight = now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(1));
-        assertThat(run("admin", "abandon-day", LocalDate.ofInstant(now, ZoneOffset.UTC))
-                        .ok())
+        Stream<Object> command = Stream.of("admin", "abandon-day", LocalDate.ofInstant(now, ZoneOffset.UTC));
+        assertThat(run(Stream.concat(command, Stream.of(options)).toArray()).ok())
                 .contains(midnight.toString());
         setClock(midnight);
         playMinute();

@@ -128,7 +128,7 @@ class StoredFormatsIT {
             assertThat(Eventually.holdsWithin(
                             Cli.PATIENCE, () -> operator.status().withheld() != null))
                     .isTrue();
-            admin("abandon-day", "2026-03-06");
+            admin("abandon-day", "2026-03-06", "--no-backup");
             publishUntil(cluster, MIDNIGHT.plus(ofDays(1)).plus(ofMinutes(1)));
             admin("restore", folder().resolve(BACKUP), "--key", folder().resolve(BACKUP_KEY));
             assertReads(cluster, answers().closedDay());

@@ -93,6 +93,9 @@ class WithholdingIT {
         Instant newest = drill.latest().orElseThrow();
         drill.restartAll(LocalNode::wipe);
         assertHalted(newest);
+        assertThat(drill.api(Role.ANALYST).get("/v1/privacy").status()).isEqualTo(503);
+        drill.run("admin", "abandon-day").failsWith("has not been restored");
+        drill.run("admin", "restore", backups).failsWith("abandoned first");
         assertThatThrownBy(() -> upload(backups, "2026-03-05.plan", "2026-03-05.plan"))
                 .hasMessageContaining("halted");
         drill.abandonToday();
@@ -267,7 +270,7 @@ class WithholdingIT {
         Instant newest = drill.latest().orElseThrow();
         drill.restartAll(LocalNode::wipe);
         assertHalted(newest);
-        drill.abandonToday();
+        drill.abandonToday("--no-backup");
         assertThat(drill.playUntilSettled(3).nodes()).allMatch(node -> node.counterCopies() == 48);
     }
 

@@ -171,9 +171,7 @@ final class Calendar {
                 old.durableMinute(),
                 clock,
                 lostThrough,
-                old.without(Progress.Hold.UNBEGUN)
-                        .without(Progress.Hold.UNCLAIMED)
-                        .holds(),
+                old.without(Progress.Hold.UNBEGUN).holds(),
                 old.agreed());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + View.ROLLBACK_LEAP;

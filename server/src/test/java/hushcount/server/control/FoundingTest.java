@@ -12,6 +12,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.Progress.Hold;
 import hushcount.server.view.View.Unreadable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,13 +107,19 @@ class FoundingTest {
     }
 
     @Test
-    void emptiedDisksWhoseWitnessesRememberNeedOnlyTheAbandonment() throws IOException {
-        startFromCopy();
-        assertThat(Calendar.noticeRollback(cluster.state, Minutes.of(NOW), 0)
-                        .orElseThrow()
-                        .progress()
-                        .holds())
-                .isEmpty();
+    void emptiedDisksWhoseWitnessesRememberStillTrustNoFirstToken() throws IOException {
+        Founding founding = startFromCopy();
+        cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.of(NOW), 0).orElseThrow());
+        assertThat(cluster.state.progress().holds()).containsExactly(Hold.UNCLAIMED);
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).withheld().remedy())
+                .contains("admin restore", "--no-backup")
+                .doesNotContain("--first-start");
+        var abandon = new AdminRequest.AbandonDay(LocalDate.ofEpochDay(Minutes.day(Minutes.of(NOW))));
+        assertThatThrownBy(() -> order(founding, abandon)).hasMessageContaining("restored");
+
+        order(founding, new AdminRequest.Claim(OwnersProof.make(authority.getPrivate())));
+        assertThat(cluster.state.progress().holds()).isEmpty();
+        assertThat(cluster.state.progress().rolledBack()).isTrue();
     }
 
     private Founding startFromCopy() throws IOException {
