@@ -20,6 +20,8 @@ public final class PeerMethod {
     public static final int RAFT_SUCCESSION = 9;
     /** How much a replica has left to load or apply. */
     public static final int RAFT_BACKLOG = 8;
+    /** From a member that answers no call: how far it is, for a restart gate. */
+    public static final int RAFT_TESTIMONY = 7;
 
     /** To a group's leader, from a member that is about to stop while another is silent. */
     public static final int RAFT_SHRINK = 18;

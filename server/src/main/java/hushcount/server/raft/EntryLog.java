@@ -98,6 +98,16 @@ final class EntryLog extends RaftLogBase {
         return last == null ? null : last.header.getTermIndex();
     }
 
+    /** The end of the log, less the proposals that were not synced, and so never acknowledged. Works after it is closed. */
+    TermIndex lastWithoutUnsyncedProposals() {
+        long synced = index.syncedIndex();
+        return index.between(synced, index.next()).reversed().stream()
+                .filter(slot -> slot.header.getIndex() == synced || slot.header.getLogEntryBodyCase() != STATEMACHINELOGENTRY)
+                .map(slot -> slot.header.getTermIndex())
+                .findFirst()
+                .orElse(replicaFiles.snapshotLabel().position());
+    }
+
     @Override
     public LogEntryHeader[] getEntries(long from, long to) {
         return index.between(from, to).stream().map(slot -> slot.header).toArray(LogEntryHeader[]::new);

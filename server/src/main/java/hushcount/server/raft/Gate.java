@@ -59,6 +59,7 @@ final class Gate {
     private final Tuning tuning;
     private final Survey others;
     private final Herald herald;
+    private final Testimonies testimonies;
     private final ReplicaFiles files;
     private final long startedNanos;
     private volatile @Nullable Floor floor;
@@ -75,12 +76,13 @@ final class Gate {
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
 
-    Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others, Herald herald) {
+    Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others, Herald herald, Testimonies testimonies) {
         this.clock = clock;
         this.self = self;
         this.tuning = tuning;
         this.others = others;
         this.herald = herald;
+        this.testimonies = testimonies;
         startedNanos = clock.nanoTime();
         nextSurveyNanos = startedNanos;
         this.files = files;
@@ -131,9 +133,15 @@ final class Gate {
         return known != null && (preVote || term > floorTerm()) && (open || last.compareTo(known.last()) >= 0);
     }
 
+    /** See {@link Testifier.Call}. */
+    long hear(String witness, byte[] testimony) {
+        return open ? Testimonies.NO_CHALLENGE : testimonies.hear(witness, testimony);
+    }
+
     /** Closes for a restart within this process, which remembers how far it was, and so needs no peer. */
     void close(ReplicaStanding reached) {
         open = false;
+        testimonies.forget();
         Floor known = floor;
         floor = known == null
                 ? null
@@ -234,7 +242,7 @@ final class Gate {
         Set<String> dead = clock.nanoTime() - deaths.untilNanos() < 0 ? deaths.nodes() : Set.of();
         boolean votesMayCount =
                 clock.nanoTime() - startedNanos < tuning.voteTimeout().toNanos();
-        Map<String, ReplicaStanding> answers = survey(own.get(), view, 0);
+        Map<String, ReplicaStanding> answers = survey(own.get(), view, 0, others);
         var outcome = FloorRule.assess(self, answers, view, dead);
         if (allowsCopies && floor == null && outcome instanceof FloorRule.Waiting) {
             var onCopies = FloorRule.assessTrustingCopies(self, answers, view, dead);
@@ -248,8 +256,11 @@ final class Gate {
             // A silent candidate may hold a vote that this replica has forgotten, in a term that nobody else knows yet.
             outcome = new FloorRule.Waiting("waiting for any election to end");
         }
+        if (outcome instanceof FloorRule.Waiting) {
+            outcome = floorWithTestimonies(own.get(), answers, view).orElse(outcome);
+        }
         if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced) && hasWaitedForLeader()) {
-            outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1), view, dead);
+            outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1, others), view, dead);
             if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
                 outcome = fenced;
             }
@@ -263,6 +274,23 @@ final class Gate {
             case FloorRule.Waiting(String why) -> reason = why;
             case FloorRule.Unfenced _ -> reason = floor == null ? "waiting to hear from a leader" : reason;
         }
+    }
+
+    /** Empty unless every voter is heard, and one that runs can bring the others up to the floor. */
+    private Optional<FloorRule.Outcome> floorWithTestimonies(
+            ReplicaStanding own, Map<String, ReplicaStanding> answers, GroupView view) throws IOException {
+        Map<String, ReplicaStanding> heard = survey(
+                own,
+                view,
+                0,
+                (node, _) -> CompletableFuture.completedFuture(
+                        Optional.ofNullable(answers.get(node)).or(() -> testimonies.of(node))));
+        TermIndex newest = ReplicaStanding.newest(heard.values()).last();
+        boolean reachable = heard.entrySet().stream()
+                .anyMatch(each -> each.getValue().last().equals(newest)
+                        && (answers.containsKey(each.getKey()) || each.getValue().works()));
+        return Optional.of(FloorRule.assess(self, heard, view, Set.of()))
+                .filter(outcome -> outcome instanceof Floor && reachable && FloorRule.allVotersAnswer(heard));
     }
 
     /** Fencing deposes a leader, and one is often unheard only because a starting node is slow to connect. */
@@ -284,7 +312,7 @@ final class Gate {
     }
 
     /** Asks the caller's members and everyone that an answer names, and keeps the answers from the given term on. */
-    private Map<String, ReplicaStanding> survey(ReplicaStanding own, GroupView view, long leastTerm)
+    private Map<String, ReplicaStanding> survey(ReplicaStanding own, GroupView view, long leastTerm, Survey means)
             throws IOException {
         Map<String, ReplicaStanding> answers = new HashMap<>(Map.of(self, own));
         Set<String> asked = new HashSet<>(answers.keySet());
@@ -293,7 +321,7 @@ final class Gate {
         toAsk.removeAll(asked);
         while (!toAsk.isEmpty()) {
             Map<String, CompletableFuture<Optional<ReplicaStanding>>> calls = new HashMap<>();
-            toAsk.forEach(node -> calls.put(node, others.ask(node, leastTerm)));
+            toAsk.forEach(node -> calls.put(node, means.ask(node, leastTerm)));
             asked.addAll(toAsk);
             calls.forEach((node, call) -> call.join()
                     .filter(answer -> answer.term() >= leastTerm)

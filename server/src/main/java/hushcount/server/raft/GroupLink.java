@@ -4,10 +4,12 @@ import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         VOTE(PeerMethod.RAFT_VOTE),
         TAKE_OVER(PeerMethod.RAFT_TAKE_OVER),
         SHRINK(PeerMethod.RAFT_SHRINK),
+        TESTIMONY(PeerMethod.RAFT_TESTIMONY),
         SUCCESSION(PeerMethod.RAFT_SUCCESSION),
         STANDING(PeerMethod.RAFT_STANDING),
         OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT),
@@ -105,6 +108,16 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
 
     CompletableFuture<byte[]> announceSuccession(String node, long number) {
         return send(Method.SUCCESSION, node, withNumber(number));
+    }
+
+    /** See {@link Testifier.Call}. */
+    CompletableFuture<Long> testify(String node, byte[] testimony) {
+        byte[] request = new ByteWriter()
+                .writeRaw(Arrays.copyOf(withNumber(0), HEADER_BYTES))
+                .writeString(self())
+                .writeBytes(testimony)
+                .toByteArray();
+        return send(Method.TESTIMONY, node, request).thenApply(reply -> new ByteReader(reply).readLong());
     }
 
     void askToShrink(String leader) {

@@ -74,7 +74,7 @@ public final class RatisHost implements RaftHost {
             var files = files(link);
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
             var gate =
-                    new Gate(Environment.SYSTEM, link.self(), tuning, files, link::standing, link::announceSuccession);
+                    new Gate(Environment.SYSTEM, link.self(), tuning, files, link::standing, link::announceSuccession, new Testimonies(Environment.SYSTEM, tuning));
             if (unborn.remove(groupId)) {
                 gate.beginWithoutPast(view);
             }

@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import hushcount.env.Environment;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
+import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -167,6 +168,7 @@ final class RatisReplica implements Replica {
             String why = run.isEmpty() ? supervisor.problem() : "it is stuck";
             return CompletableFuture.failedFuture(new IOException("the replica does not answer: " + why));
         }
+        supervisor.testifier().answeredCall();
         CompletableFuture<byte[]> answer = CompletableFuture.completedFuture(request)
                 .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes, permits), parts.pool());
         // Ratis never completes the appends that were waiting when its log failed.
@@ -210,6 +212,12 @@ final class RatisReplica implements Replica {
                     CompletableFuture.completedFuture(
                             inbox.takeOver(body(StartLeaderElectionRequestProto.parser(), request))
                                     .toByteArray());
+                case TESTIMONY -> {
+                    var in = new ByteReader(request);
+                    in.skip(GroupLink.HEADER_BYTES);
+                    long challenge = parts.gate().hear(in.readString(), in.readBytes());
+                    yield CompletableFuture.completedFuture(new ByteWriter().writeLong(challenge).toByteArray());
+                }
                 case SUCCESSION -> {
                     parts.files().learn(Successions.one(GroupLink.senderOf(request), GroupLink.numberOf(request)));
                     yield CompletableFuture.completedFuture(new byte[0]);
@@ -268,7 +276,7 @@ final class RatisReplica implements Replica {
                 standing.last().getIndex(),
                 run.driver().appliedIndex(),
                 snapshotIndex,
-                gated ? parts.gate().reason() : "");
+                gated ? parts.gate().reason() : supervisor.damage());
     }
 
     private final class Voter implements Voters.Local {

@@ -63,6 +63,12 @@ record ReplicaStanding(
         return with(mark, true);
     }
 
+    /** Of a replica whose run has ended. */
+    ReplicaStanding stoppedAt(TermIndex acknowledged) {
+        return new ReplicaStanding(
+                term, acknowledged, members, false, Gate.State.NO_FLOOR, mark, successions, true, -1, snapshotIndex);
+    }
+
     private ReplicaStanding with(IntactMark.State newMark, boolean isStuck) {
         return new ReplicaStanding(
                 term, last, members, leader, gate, newMark, successions, isStuck, appliedIndex, snapshotIndex);

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class Supervisor {
     private final ReplicatedMachine machine;
     private final SnapshotIntake intake;
     private final RaftMetrics metrics;
+    private final Testifier testifier;
     private final Thread thread;
     private final CountDownLatch closing = new CountDownLatch(1);
     private final AtomicReference<@Nullable Imposition> override = new AtomicReference<>();
@@ -51,6 +53,9 @@ final class Supervisor {
         this.view = view;
         this.intake = intake;
         this.metrics = metrics;
+        GroupLink link = parts.link();
+        this.testifier = new Testifier(
+                Environment.SYSTEM, link.self(), link.tuning(), link::testify, () -> run().flatMap(RatisRun::readableStanding));
         this.thread = Thread.ofPlatform()
                 .daemon()
                 .name("raft-" + parts.link().groupId())
@@ -67,6 +72,10 @@ final class Supervisor {
 
     Optional<RatisRun> run() {
         return Optional.ofNullable(run).filter(RatisRun::isUp);
+    }
+
+    Testifier testifier() {
+        return testifier;
     }
 
     /** Why there is no run. */
@@ -121,6 +130,7 @@ final class Supervisor {
             Duration backOff = tuning.heartbeat();
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
+                    testifier.offerIfUnheard(view.members());
                     step();
                     boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
                     pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() && !passesOnLead ? 2 : 8);
@@ -207,6 +217,7 @@ final class Supervisor {
             recoverFiles();
             var started = new RatisRun(parts, machine, view);
             watch = new FileWatch(parts, started);
+            testifier.forgetLastRun();
             run = started;
             return started;
         } finally {
@@ -241,7 +252,9 @@ final class Supervisor {
             stopping.loader().pause();
             Urgency.VERDICT.adopt();
             run = null;
-            parts.gate().close(stopping.stop());
+            ReplicaStanding reached = stopping.stop();
+            parts.gate().close(reached);
+            testifier.runEnded(reached, stopping.log().lastWithoutUnsyncedProposals());
         }
     }
 
@@ -260,6 +273,7 @@ final class Supervisor {
                 "Group {} goes on from this copy with the voters {}, at the operator's word",
                 parts.link().groupId(),
                 order.voters());
+        testifier.forgetLastRun();
         files.log().appendMembers(last, order.voters());
         files.markIntact();
         parts.gate().waive();

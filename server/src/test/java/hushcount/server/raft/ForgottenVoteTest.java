@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
+import hushcount.env.Environment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,7 +33,8 @@ class ForgottenVoteTest implements Clock {
                 TestGroup.TUNING,
                 new ReplicaFiles(directory, RaftGroupId.emptyGroupId()),
                 (node, _) -> CompletableFuture.completedFuture(Optional.ofNullable(others.get(node))),
-                (_, _) -> CompletableFuture.completedFuture(null));
+                (_, _) -> CompletableFuture.completedFuture(null),
+new Testimonies(Environment.SYSTEM, TestGroup.TUNING));
         advance(gate);
         assertThat(gate.admitsCandidate(false, 4, LAST)).isFalse();
 

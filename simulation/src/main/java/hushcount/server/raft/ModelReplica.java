@@ -8,6 +8,7 @@ import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.Costs;
 import hushcount.simulation.machine.SimulatedProcess;
 import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ final class ModelReplica implements Replica {
     private final Gate gate;
     private final ModelSnapshots snapshots;
     private final Voters voters;
+    private final Testifier testifier;
     private final Signal wakeUp;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private GroupView view;
@@ -70,7 +72,15 @@ final class ModelReplica implements Replica {
                 link.tuning(),
                 files,
                 this::standingOf,
-                (node, number) -> link.call(node, GroupLink.Method.SUCCESSION, link.request(number)));
+                (node, number) -> link.call(node, GroupLink.Method.SUCCESSION, link.request(number)),
+new Testimonies(process, link.tuning()));
+        testifier = new Testifier(
+                process,
+                link.self(),
+                link.tuning(),
+                (node, testimony) -> link.call(node, GroupLink.Method.TESTIMONY, link.request(0).writeBytes(testimony))
+                        .thenApply(reply -> new ByteReader(reply).readLong()),
+                () -> running().map(this::standing));
         voters = new Voters(process, link.self(), link.groupId(), link.tuning(), this::standingOf, new Voter());
         wakeUp = new Signal(process);
         snapshots = new ModelSnapshots(link, files, copier, snapshotTurn, wakeUp::raise);
@@ -124,6 +134,7 @@ final class ModelReplica implements Replica {
     CompletableFuture<byte[]> handle(GroupLink.Method method, ByteReader in) {
         ModelVoter voter =
                 running().orElseThrow(() -> new IllegalStateException("the replica does not answer: " + problem));
+        testifier.answeredCall();
         String sender = in.readString();
         long term = in.readVarlong();
         switch (method) {
@@ -141,6 +152,10 @@ final class ModelReplica implements Replica {
             }
             case DESCRIBE_SNAPSHOT -> {
                 return CompletableFuture.completedFuture(snapshots.describe().encode());
+            }
+            case TESTIMONY -> {
+                return CompletableFuture.completedFuture(
+                        new ByteWriter().writeLong(gate.hear(sender, in.readBytes())).toByteArray());
             }
             case SUCCESSION -> {
                 return CompletableFuture.supplyAsync(() -> learn(Successions.one(sender, term)), process::spawn);
@@ -306,6 +321,7 @@ final class ModelReplica implements Replica {
             }
             while (!closing) {
                 try {
+                    testifier.offerIfUnheard(view.members());
                     step();
                     wakeUp.await(
                             gate.isOpen() && run != null && run.decides && !snapshots.isDue()
@@ -417,6 +433,7 @@ final class ModelReplica implements Replica {
             files.adopt(files.seed());
             log = recover();
         }
+        testifier.forgetLastRun();
         run = new ModelVoter(link, log, gate, () -> view, this::wake);
         loader = new ModelLoader(process, files, machine, run, gate, this::wake);
         return run;
@@ -435,7 +452,10 @@ final class ModelReplica implements Replica {
             run = null;
             stopping.stop();
             loader().pause();
-            gate.close(standing(stopping));
+            ReplicaStanding reached = standing(stopping);
+            gate.close(reached);
+            TermIndex synced = stopping.log.synced();
+            testifier.runEnded(reached, stopping.log.membersIndex() <= synced.getIndex() ? synced : reached.last());
             stopping.log.sync().exceptionally(_ -> null).join();
             snapshots.awaitIdle();
         }
@@ -466,6 +486,7 @@ final class ModelReplica implements Replica {
         if (!overrideMayLose) {
             files.requireIntact();
         }
+        testifier.forgetLastRun();
         log.vote(log.term() + 1, "");
         log.put(log.lastIndex() + 1, ModelEntry.of(log.term(), Membership.of(imposed)));
         log.sync().join();
