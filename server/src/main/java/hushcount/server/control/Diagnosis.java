@@ -28,12 +28,16 @@ import java.util.stream.Stream;
 record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private static final int MOST_PROBLEMS = 100;
     private static final String ABANDON = "`hushcount admin abandon-day`, which ends today's releases where they stand";
+    private static final String RESTORE_FIRST =
+            "The tokens and settings are the first ones again, so run `hushcount admin restore`. Then run " + ABANDON
+                    + ", and restore again for the closed days. If no backup has the tokens, abandon the day with `--no-backup`. ";
 
     /** Why the next minute, which is overdue, is not published. */
     Withheld withheld() {
         Progress progress = state.progress();
         int minute = progress.nextMinute();
-        if (progress.holds(Progress.Hold.UNCLAIMED)) {
+        boolean unclaimed = progress.holds(Progress.Hold.UNCLAIMED);
+        if (unclaimed && !progress.rolledBack()) {
             return withheld(
                     "The nodes began from copies of the folders that `init` wrote, or from old ones, so an earlier cluster may have run from them.",
                     List.of(),
@@ -66,7 +70,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             + Minutes.format(progress.lostThroughMinute())
                             + " may have been published and are no longer on record. Going on would reuse their noise on other counts.",
                     List.of(),
-                    "Run " + ABANDON + ". " + resumption());
+                    (unclaimed ? RESTORE_FIRST : "Run " + ABANDON + ". ") + resumption());
         }
         if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
             return withheld(
