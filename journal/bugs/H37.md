@@ -1,13 +1,22 @@
-# H37: a fault that begins while another node restarts stops their shards
+# H37: a fault that began while another node restarted stopped their shards
 
-**Found by** the simulation's ordeals, written by a model that had not written the replication. It was not shown on real processes.
+**Found by** the simulation's ordeals, written by a model that had not written the replication.
 
-**How it shows.** One node is stopped cleanly. Before it is back, another's disk begins to fail writes, or its port to drop calls. Their common shards have no leader until that is mended.
+**How it showed.** One node was stopped cleanly. Before it was back, another's disk began to fail writes, or its port to drop calls. Their common shards had no leader until that was mended.
 
-**Cause.** The restarted replica must hear from both others, since it cannot tell that its own disk is old. The group cannot leave the faulty one out, since that takes a commit.
-It is the limit on two faults close together, but with a node that still runs. A hung disk, a cut link and a stuck newcomer pass the same test.
+**Cause.** The restarted replica must hear from both others, since it cannot tell that its own disk is old. It could hear only by asking, and only a running replica answered.
 
-**Not fixed.** A replica that has failed remembers how far it was, and could answer the gate from memory. That changes what the gate and `declare-dead` take for a witness,
-and would not help if only that replica has the newest entry. It was not tried. `admin declare-dead` is the way out, once the faulty node is stopped.
+**Fix.** A replica that answers no call brings its standing to the others' gates (`Testifier`, `Testimonies`). The gate's rule is the same; a testimony only stands in for an answer.
 
-**Test.** `OrdealsTest.serviceGoesOnIfADefectBeginsWhileAnotherNodeIsDown`, which is expected to fail.
+- It quotes a random challenge that the gate drew since it last closed, so it was taken after all that the restarted replica may have forgotten.
+- A replica whose run has failed tells where the run ended. It has voted and acknowledged nothing since, so that is what it would answer had it hung there.
+  It leaves out proposals that it had not synced: those were acknowledged neither by it nor, if it led, to anyone.
+- The gate uses testimonies only if it would otherwise wait, and if all voters are then heard. `declare-dead` and the choice of voters never see them.
+
+**What is left.** The shard still waits if the failed replica alone has the newest synced entry, or if its process has restarted too. It is then a second disk that is gone:
+the restarted replica cannot tell "I never had that entry" from "I acknowledged it and my disk is old", and going on would lose it in the second case. `admin declare-dead` is the way out.
+
+**Cost.** Two small calls every 0.7 s from a replica that nobody calls.
+
+**Tests.** `OrdealsTest`, now on all its seeds; `FaultDuringRestartTest` on Ratis, where the returning disk is old; `TestimonyTest`.
+On three real nodes under heavy other load, verdicts came again 22 s after the restart with failing writes, and 34 s with dropped calls.

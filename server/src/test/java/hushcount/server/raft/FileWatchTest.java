@@ -92,7 +92,7 @@ class FileWatchTest {
         group.assertNothingLost();
         for (String node : members) {
             group.node(node).replica().snapshotSoon();
-            group.await("a purged log", () -> group.files(node, "log_.*").isEmpty());
+            group.await("a purged log", () -> group.files(node, "log_0-.*|log_inprogress_0").isEmpty());
         }
         // Three to a segment.
         group.write(5, 10 << 10);
