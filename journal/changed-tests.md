@@ -159,6 +159,7 @@ The first failures, in no order, were one total outside its interval where none 
 | `ShippedNodesIT` | The first send's events must be counted or duplicates, where all had to be counted. On a busy machine one batch was sent twice. The release must still hold them all. | Not yet by another |
 | `WithholdingIT` | Reads the roster, where it searched its text, which now names removed nodes too. | Not yet by another |
 | `ListingTest` | The test of the cheap bound went with that bound. | Not yet by another |
+| `FoundingTest`, `WithholdingIT`, `StoredFormatsIT`, the simulation's `ALL_DISKS_LOST` | They expected emptied disks to need only `abandon-day`, which was [N20](bugs/N20.md). They now restore first, or give `--no-backup`. The first two also show the refusal. | Not yet by another |
 | `TotalLossIT` | Expects "admin begin" in the status, and no longer shows that a successor's backup does not displace the lost cluster's. | **Slightly looser**, by a model that had not written it |
 | `RosterOffersTest` | Forbids offers only from callers that may have been removed. | That model found it needed for H13 |
 | `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them |

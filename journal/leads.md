@@ -3,14 +3,13 @@
 From models that tested or fixed 3.0.0. None is shown to be a bug, unless it says so.
 
 ## Core
-- By reading, a Raft segment or snapshot that is deleted under a running node goes unnoticed, and a node that was added in a lost history gives no days back.
+- By reading, a node that was added in a lost history gives no days back.
 - `declare-lost` while a minute is agreed and no counter has come as far. `declare-dead` after two of three disk images were put back.
 - No test has a voter that forgets during a late vote.
-- A rollback drops the hold of an unclaimed cluster, which may revive revoked tokens. A slow clock with five nodes, or beside `add-node`.
+- A slow clock with five nodes, or beside `add-node`.
 - Stored format 3 has no folder in `cli/src/test/formats` yet. Its next release has a new salt, so that test needs fixed tags after the restart.
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
-- By reading, a running Raft replica does not notice that one segment or snapshot file is deleted or rots, until it needs the file or restarts.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 
 ## Backups and the operator's tools

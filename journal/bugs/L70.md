@@ -1,6 +1,6 @@
 # L70: Raft files that were deleted or rotted under a running node went unnoticed
 
-**Found by** a model that read the replication code, as a lead. The fixer reproduced it.
+**Found by** a model that tested the core and had not written it, on real nodes. An earlier one had named it as a lead.
 
 **How it showed.** The log segments of three running nodes were deleted, 35 s apart. `status` listed no problem. After a restart the cluster did not come back.
 

@@ -48,7 +48,8 @@ final class Backup {
         restore(cluster, files.entrySet());
     }
 
-    private static void restore(Cluster cluster, Collection<Map.Entry<String, byte[]>> chosen) throws InterruptedException {
+    private static void restore(Cluster cluster, Collection<Map.Entry<String, byte[]>> chosen)
+            throws InterruptedException {
         for (Map.Entry<String, byte[]> file : chosen) {
             String firstRetained =
                     Minutes.formatDay(cluster.freshView().schedule().firstRetainedDay());

@@ -102,7 +102,8 @@ final class EntryLog extends RaftLogBase {
     TermIndex lastWithoutUnsyncedProposals() {
         long synced = index.syncedIndex();
         return index.between(synced, index.next()).reversed().stream()
-                .filter(slot -> slot.header.getIndex() == synced || slot.header.getLogEntryBodyCase() != STATEMACHINELOGENTRY)
+                .filter(slot ->
+                        slot.header.getIndex() == synced || slot.header.getLogEntryBodyCase() != STATEMACHINELOGENTRY)
                 .map(slot -> slot.header.getTermIndex())
                 .findFirst()
                 .orElse(replicaFiles.snapshotLabel().position());

@@ -76,7 +76,14 @@ final class Gate {
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
 
-    Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others, Herald herald, Testimonies testimonies) {
+    Gate(
+            Clock clock,
+            String self,
+            Tuning tuning,
+            ReplicaFiles files,
+            Survey others,
+            Herald herald,
+            Testimonies testimonies) {
         this.clock = clock;
         this.self = self;
         this.tuning = tuning;
@@ -288,7 +295,8 @@ final class Gate {
         TermIndex newest = ReplicaStanding.newest(heard.values()).last();
         boolean reachable = heard.entrySet().stream()
                 .anyMatch(each -> each.getValue().last().equals(newest)
-                        && (answers.containsKey(each.getKey()) || each.getValue().works()));
+                        && (answers.containsKey(each.getKey())
+                                || each.getValue().works()));
         return Optional.of(FloorRule.assess(self, heard, view, Set.of()))
                 .filter(outcome -> outcome instanceof Floor && reachable && FloorRule.allVotersAnswer(heard));
     }

@@ -73,8 +73,14 @@ public final class RatisHost implements RaftHost {
             var link = new GroupLink(peers, groupId, tuning);
             var files = files(link);
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
-            var gate =
-                    new Gate(Environment.SYSTEM, link.self(), tuning, files, link::standing, link::announceSuccession, new Testimonies(Environment.SYSTEM, tuning));
+            var gate = new Gate(
+                    Environment.SYSTEM,
+                    link.self(),
+                    tuning,
+                    files,
+                    link::standing,
+                    link::announceSuccession,
+                    new Testimonies(Environment.SYSTEM, tuning));
             if (unborn.remove(groupId)) {
                 gate.beginWithoutPast(view);
             }

@@ -216,7 +216,8 @@ final class RatisReplica implements Replica {
                     var in = new ByteReader(request);
                     in.skip(GroupLink.HEADER_BYTES);
                     long challenge = parts.gate().hear(in.readString(), in.readBytes());
-                    yield CompletableFuture.completedFuture(new ByteWriter().writeLong(challenge).toByteArray());
+                    yield CompletableFuture.completedFuture(
+                            new ByteWriter().writeLong(challenge).toByteArray());
                 }
                 case SUCCESSION -> {
                     parts.files().learn(Successions.one(GroupLink.senderOf(request), GroupLink.numberOf(request)));

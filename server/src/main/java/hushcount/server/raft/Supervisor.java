@@ -55,7 +55,11 @@ final class Supervisor {
         this.metrics = metrics;
         GroupLink link = parts.link();
         this.testifier = new Testifier(
-                Environment.SYSTEM, link.self(), link.tuning(), link::testify, () -> run().flatMap(RatisRun::readableStanding));
+                Environment.SYSTEM,
+                link.self(),
+                link.tuning(),
+                link::testify,
+                () -> run().flatMap(RatisRun::readableStanding));
         this.thread = Thread.ofPlatform()
                 .daemon()
                 .name("raft-" + parts.link().groupId())

@@ -28,7 +28,10 @@ final class Testimonies {
     }
 
     static byte[] encode(long challenge, ReplicaStanding standing) {
-        return new ByteWriter().writeLong(challenge).writeBytes(standing.encode()).toByteArray();
+        return new ByteWriter()
+                .writeLong(challenge)
+                .writeBytes(standing.encode())
+                .toByteArray();
     }
 
     /** Returns the challenge to quote. */
@@ -44,7 +47,8 @@ final class Testimonies {
 
     synchronized Optional<ReplicaStanding> of(String witness) {
         return Optional.ofNullable(heard.get(witness))
-                .filter(last -> env.nanoTime() - last.atNanos() < tuning.patience().toNanos())
+                .filter(last ->
+                        env.nanoTime() - last.atNanos() < tuning.patience().toNanos())
                 .map(Heard::standing);
     }
 

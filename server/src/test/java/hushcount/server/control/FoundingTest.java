@@ -109,7 +109,8 @@ class FoundingTest {
     @Test
     void emptiedDisksWhoseWitnessesRememberStillTrustNoFirstToken() throws IOException {
         Founding founding = startFromCopy();
-        cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.of(NOW), 0).orElseThrow());
+        cluster.commit(
+                Calendar.noticeRollback(cluster.state, Minutes.of(NOW), 0).orElseThrow());
         assertThat(cluster.state.progress().holds()).containsExactly(Hold.UNCLAIMED);
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).withheld().remedy())
                 .contains("admin restore", "--no-backup")

@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
@@ -74,8 +73,8 @@ class FileWatchTest {
     void theOnlyCopyServesAndSaysSoWhileItCannotBeReplaced() throws IOException {
         try (var group = filled("a")) {
             group.node("a").machine().beforeWriting = () -> {
- throw new IOException("No space left on device");
-};
+                throw new IOException("No space left on device");
+            };
             Harm.DELETED_SNAPSHOT.strike(group, "a");
             group.awaitProblem("a", "damaged");
             group.assertNothingLost();
@@ -92,7 +91,9 @@ class FileWatchTest {
         group.assertNothingLost();
         for (String node : members) {
             group.node(node).replica().snapshotSoon();
-            group.await("a purged log", () -> group.files(node, "log_0-.*|log_inprogress_0").isEmpty());
+            group.await(
+                    "a purged log",
+                    () -> group.files(node, "log_0-.*|log_inprogress_0").isEmpty());
         }
         // Three to a segment.
         group.write(5, 10 << 10);

@@ -34,7 +34,7 @@ class ForgottenVoteTest implements Clock {
                 new ReplicaFiles(directory, RaftGroupId.emptyGroupId()),
                 (node, _) -> CompletableFuture.completedFuture(Optional.ofNullable(others.get(node))),
                 (_, _) -> CompletableFuture.completedFuture(null),
-new Testimonies(Environment.SYSTEM, TestGroup.TUNING));
+                new Testimonies(Environment.SYSTEM, TestGroup.TUNING));
         advance(gate);
         assertThat(gate.admitsCandidate(false, 4, LAST)).isFalse();
 

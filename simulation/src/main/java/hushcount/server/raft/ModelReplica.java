@@ -73,12 +73,15 @@ final class ModelReplica implements Replica {
                 files,
                 this::standingOf,
                 (node, number) -> link.call(node, GroupLink.Method.SUCCESSION, link.request(number)),
-new Testimonies(process, link.tuning()));
+                new Testimonies(process, link.tuning()));
         testifier = new Testifier(
                 process,
                 link.self(),
                 link.tuning(),
-                (node, testimony) -> link.call(node, GroupLink.Method.TESTIMONY, link.request(0).writeBytes(testimony))
+                (node, testimony) -> link.call(
+                                node,
+                                GroupLink.Method.TESTIMONY,
+                                link.request(0).writeBytes(testimony))
                         .thenApply(reply -> new ByteReader(reply).readLong()),
                 () -> running().map(this::standing));
         voters = new Voters(process, link.self(), link.groupId(), link.tuning(), this::standingOf, new Voter());
@@ -154,8 +157,9 @@ new Testimonies(process, link.tuning()));
                 return CompletableFuture.completedFuture(snapshots.describe().encode());
             }
             case TESTIMONY -> {
-                return CompletableFuture.completedFuture(
-                        new ByteWriter().writeLong(gate.hear(sender, in.readBytes())).toByteArray());
+                return CompletableFuture.completedFuture(new ByteWriter()
+                        .writeLong(gate.hear(sender, in.readBytes()))
+                        .toByteArray());
             }
             case SUCCESSION -> {
                 return CompletableFuture.supplyAsync(() -> learn(Successions.one(sender, term)), process::spawn);
