@@ -95,7 +95,7 @@ function caveatsFor({ view }, { key, today, hourly }) {
     !newest?.listed &&
       "This key is not listed. One that nobody played reads as noise too, which is now and then above zero: check its spelling.",
     saturated &&
-      "The events before caps cannot be told here: the caps refused nearly all, or there are too few to measure how many. Saturated estimates are guesses, or are left out.",
+      "The events before caps cannot be told here: the caps may have refused most, or there are too few to measure how many. Saturated estimates are guesses, or are left out.",
   ];
 }
 

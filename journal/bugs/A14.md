@@ -10,7 +10,8 @@
 Days of versions 1 and 2 keep their figures, which `FirstEstimatorTest` and `SecondEstimatorTest` hold against hashes from the releases.
 
 **No fix is possible for a few bots.** Take a day, and the same day with one more listener who plays a key a million times. The published values of both are nearly alike: at the default budget, what happens
-on 95% of the second days happens on about 90% of the first. An estimator that flags the looped key, or whose interval reaches it, therefore does so for nine in ten ordinary keys. Bots that are many enough to show in the tallies are flagged ([A24](A24.md)).
+on 95% of the second days happens on about 90% of the first. An estimator that flags the looped key, or whose interval reaches it, therefore does so for nine in ten ordinary keys. Where bots make most of the events, every key is flagged ([A40](A40.md)).
+Defining the estimate as that of each listener's first so many plays would be a weaker promise under the same name, so it was not done.
 
 **Cost.** Light small audiences cannot be told from heavy ones, so they lose their estimates too: 94% of a day's readings with 15,000 listeners of 20 events, 11% with 92 events, and 3% with 90,000 listeners of 20.
 Their movers are null as well.

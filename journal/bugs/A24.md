@@ -6,9 +6,14 @@
 
 **Cause.** The tallies cannot say which keys the refused events were on, and the estimator spread them over all.
 
-**Fix, in part.** The lower end now allows that the events of tiers which few listeners reach lie on other keys. Where that is half of an estimate, it is flagged: 92% of that day's readings.
+**Fix, in part.** The lower end allows that the events of tiers which few listeners reach lie on other keys. Under self-set caps it allows the same for all refusals that the activity levels do not explain by a want of points,
+since `per_key` strikes only the keys that are repeated. Where either is half of all events, every key is null ([A40](A40.md)). With 1% to 5% of the listeners looping 300 to 5,000 times, at most 2 of 2,376 totals
+missed their intervals on each of five kinds of day, where 1,500 to 2,400 had. Values that are shown are still too high, by up to twice.
 
-**Left.** Early in the day, and with 1,000 to 5,000 plays each, so many bots look like heavy listeners. Other keys are then 1.25 to 2.1 times too high, mostly outside their intervals. A looser rule was not tried, as it
-would also meet an honest heavy audience.
+**Cost.** Lower ends are further down: with [A29](A29.md), an ordinary day's intervals reach up to 3 points further. A look-up reads 16 activity levels, not 6.
 
-**Test.** `EstimateErrorsTest.manyBotsDoNotInflateTheOtherKeys`, and `someBotsLeaveTheOtherKeysInTheirIntervals`, which is expected to fail.
+**Left.** Fixed caps count no activity, and a rollup's refusals are not in it. Nor is it counted by region, so bots in one region are judged by everyone's share. There only the tiers' rule holds.
+
+**Failed attempt.** Granting the points all that pacing could have refused left 40% of the readings just outside, and changed nothing on generated days, whose repeats cost more points.
+
+**Test.** `EstimateErrorsTest.someBotsLeaveTheOtherKeysInTheirIntervals`; its twin under fixed caps is expected to fail.

@@ -1,15 +1,17 @@
 # A25: unplayed keys bring a null estimate back
 
-**Open.** No fix was tried.
-
 **Found by** a model that tried to break the fix of A14 and A15, and had not written it.
 
-**How it showed.** With 6,000 listeners of 1,000 events a day, epsilon 2 and `estimate.share = 0.3`, on a first day, a night track of 10,297 raw events was null at 11:59. Summed with 30 tracks that
-nobody played, it was unflagged and over twice the raw count in 20 of 20 sums, such as 27,428 and 23,668. With 100 tracks it was 31,475. The intervals that the finder saw held. Four seeds were null
-alone and shown in a sum, and two stayed null. An artist's, album's or label's look-up is such a sum.
+**How it showed.** With 6,000 listeners of 1,000 events a day, a night track of 10,297 raw events was null. Summed with 30 tracks that nobody played, it was unflagged and over twice the raw count in
+20 of 20 sums. The reverse showed too: a sound estimate became null with 10 unplayed tracks. And a mover without figures gave no reason.
 
-**Cause.** `Scaling.of` weighs a key by its value's size, so pure noise adds weight, while the signed biases cancel. `Estimate.saturated` compares the bias with that weight, not with the sum's value.
+**Cause.** A sum's bias was compared with its keys' sizes added up, to which pure noise adds. The reverse: noise above zero was read as an early or late key, and noise below zero was not, so those biases piled up.
 
-**The reverse** showed too, and was not traced: an estimate of 8,275 for 8,942 raw events became null with 10 unplayed tracks.
+**Fix.** The bias is compared with the sum's value, and only if one of its parts is a guess. Values below zero are read as their mirror image, so noise's biases cancel.
+Changes, series, rankings of groups and movers all add up through `Estimate.plus`, and the dashboard adds no estimates itself. Movers have a `saturated` column.
 
-**Test.** `EstimateErrorsTest.unplayedKeysDoNotBringBackAGuess`, which is expected to fail.
+**Cost.** On a heavy day, a sum that is lost in its noise is null more often.
+
+**Failed attempt.** Counting the noise of a key's timing against every sum made nine in ten sums of a large key and 500 unplayed ones null.
+
+**Test.** `EstimateErrorsTest.unplayedKeysDoNotBringBackAGuess` and `unplayedKeysDoNotSpoilASoundEstimate`; `MoversTest`; `TerminalRowsTest`.

@@ -2,5 +2,8 @@
 
 **Found by** a model that read the tests' history and had not written them.
 
-**Partly fixed.** `AdviceTest`, `CommandsIT` and the spike have their margins back, and `EstimateStabilityTest` is stricter. Three large keys keep the scaled limit on swings.
-The fix of [A14](A14.md) weakened other tests, which [changed-tests.md](../changed-tests.md) lists.
+**Fixed, but for one limit.** `AdviceTest`, `CommandsIT` and the spike have their margins back. `EstimateErrorsTest` takes its limits from the readings that are shown, which found part of [A29](A29.md).
+`HeavyDayTest` holds a heavy day to 20% again. `EstimatorTest` runs its guards under version 3 too. [changed-tests.md](../changed-tests.md) has the details.
+
+**Left.** Three large keys' worst swing is 4 to 9% above their count's, and the first limit was the count's own. An estimate that follows a large key each minute scales its noise too.
+`EstimateStabilityTest.aLargeKeysEstimateSwingsLessThanItsUnscaledCount` has that limit, and is expected to fail.

@@ -568,6 +568,7 @@ components:
         change_since: {$ref: "#/components/schemas/Time"}
         minute: {$ref: "#/components/schemas/Time"}
         earlier_minute: {$ref: "#/components/schemas/Time"}
+        saturated: {description: "One period's estimate could be several times off. Null if a change is.", type: [boolean, "null"]}
     Marker:
       description: Ends a minute of the stream.
       type: object

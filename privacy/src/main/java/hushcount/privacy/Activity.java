@@ -25,6 +25,9 @@ public record Activity(List<Long> listeners, double stddev) {
 
     private static final int SECOND_LEVEL_BITS = 3;
 
+    /** Sums over demands go up by this factor. */
+    private static final double STEP = 1.2;
+
     /** Of a day that only a hint describes: what an event asks for, and the deviation of the logarithm of a demand. */
     private static final double POINTS_PER_EVENT = 1.8;
 
@@ -71,6 +74,17 @@ public record Activity(List<Long> listeners, double stddev) {
 
     long everyone() {
         return listeners.getFirst();
+    }
+
+    /** About how many points all listeners together asked for, of each one's demand from the first figure to the second. */
+    double demandBetween(double least, double most) {
+        double sum = 0;
+        for (double from = least; from < most; ) {
+            double to = Math.min(most, Math.max(from + 1, from * STEP));
+            sum += askingFor((from + to) / 2) * (to - from);
+            from = to;
+        }
+        return sum;
     }
 
     /** About how many asked for at least this much. It never rises with the demand, whatever the noise. */

@@ -12,6 +12,7 @@ package hushcount.privacy;
  * @param refusedShare of the events of the key's group in the same period
  * @param weight that share's weight in a sum
  * @param unbounded too few events were counted, or followed, to bound the raw figure from above
+ * @param holdsGuess it may be several times off, or is a sum with a part that may
  * @param withholdsGuess whether its estimator shows no value that may be several times off
  */
 public record Estimate(
@@ -23,12 +24,16 @@ public record Estimate(
         double refusedShare,
         double weight,
         boolean unbounded,
+        boolean holdsGuess,
         boolean withholdsGuess) {
     /** An estimate that may be this many times the raw figure is a guess. A key of the night does reach the lower end. */
     private static final double MOST_TIMES_TOO_HIGH = 2;
 
     /** The same the other way. The upper end has a long tail, which few keys come near. */
     private static final double MOST_TIMES_TOO_LOW = 3;
+
+    /** In standard deviations. */
+    private static final double CLEAR_OF_NOISE = 4;
 
     public record UpperEnd(double variance, double bias) {
         private UpperEnd plus(UpperEnd other) {
@@ -37,7 +42,7 @@ public record Estimate(
     }
 
     /** The sum of no estimates. */
-    public static final Estimate ZERO = new Estimate(0, 0, 0, 0, new UpperEnd(0, 0), 0, 0, false, false);
+    public static final Estimate ZERO = new Estimate(0, 0, 0, 0, new UpperEnd(0, 0), 0, 0, false, false, false);
 
     /** For another key, or another day. */
     public Estimate plus(Estimate other) {
@@ -51,15 +56,21 @@ public record Estimate(
                 both == 0 ? 0 : (weight * refusedShare + other.weight * other.refusedShare) / both,
                 both,
                 unbounded || other.unbounded,
+                holdsGuess || other.holdsGuess,
                 withholdsGuess || other.withholdsGuess);
     }
 
     /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */
     public boolean saturated() {
-        return unbounded
-                || (withholdsGuess
-                        && (Math.abs(biasDown) > (1 - 1 / MOST_TIMES_TOO_HIGH) * weight
-                                || Math.abs(upperEnd.bias) > (MOST_TIMES_TOO_LOW - 1) * weight));
+        return unbounded || (holdsGuess && mayBeFarOff(value, variance, biasDown, upperEnd));
+    }
+
+    /** Noise is no reason, unless the value is lost in it and it may hide several times as many events as it seems to. */
+    static boolean mayBeFarOff(long value, double variance, double biasDown, UpperEnd upperEnd) {
+        double size = Math.max(1, Math.abs((double) value));
+        return Math.abs(biasDown) > (1 - 1 / MOST_TIMES_TOO_HIGH) * size
+                || Math.abs(upperEnd.bias) > (MOST_TIMES_TOO_LOW - 1) * size
+                || (size < CLEAR_OF_NOISE * Math.sqrt(variance) && upperEnd.variance > Belief.square(MOST_TIMES_TOO_LOW) * variance);
     }
 
     /** Whether readers get null in place of the value and the refused share. */
@@ -80,7 +91,7 @@ public record Estimate(
      * lost nothing, and lies right there. The nearer the bias comes to all that was added back, the more both add up whole.
      */
     private double coinciding() {
-        double addedBack = refusedShare * weight;
+        double addedBack = refusedShare * Math.abs((double) value);
         if (!withholdsGuess || addedBack == 0) {
             return 0;
         }

@@ -5,6 +5,8 @@ import static hushcount.privacy.TallyReader.MIDNIGHT;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,12 @@ public final class Estimator {
     /** From version 3 on, tallies confirm a ratio if they leave no estimate open that is this many times higher. */
     private static final double CONFIRMED = 1.2;
 
+    /**
+     * In standard deviations. A small audience's estimates are shown just when noise makes its listening look light, so at
+     * the usual 1.96 many of those shown would be too low.
+     */
+    private static final double RULED_OUT = 3;
+
     /** Listeners run out of points, so the last minutes' ratio is up to about this many times that of the day so far. */
     private static final double LATE_OVER_DAY = 6;
 
@@ -64,6 +72,9 @@ public final class Estimator {
 
     /** A run of refusals is taken to be as long as the cap on one key, and at least this. */
     private static final int LEAST_RUN = 4;
+
+    /** Where listeners are not counted, each is taken to have an event counted for each point, but at most this many times the cap on one key. */
+    private static final int USUAL_EVENTS_OVER_KEY_CAP = 30;
 
     /** A measured share's variance depends on the share. Starting from the prior's, it settles in so many rounds. */
     private static final int ROUNDS = 3;
@@ -92,7 +103,9 @@ public final class Estimator {
             double latestRatio,
             double anchorVariance,
             boolean fallsShort,
-            double unmeasuredRatio) {}
+            double unmeasuredRatio,
+            KeyCapLosses keyCapLosses,
+            double mostRefused) {}
 
     private final Calibration calibration;
     private final RuleVersions versions;
@@ -103,6 +116,7 @@ public final class Estimator {
     private final Map<Integer, Shares> shares = new HashMap<>();
     private final Map<Integer, Day> days = new HashMap<>();
     private final Map<Integer, Scaling> periods = new HashMap<>();
+    private final Map<Integer, Double> refusedInPeriods = new HashMap<>();
 
     /**
      * For the main key or a rollup, from the tallies over everyone. It serves keys that belong to no group.
@@ -205,13 +219,17 @@ public final class Estimator {
 
     private Estimate scaled(int minute, Waypoints before, double counted, double variance) {
         Day day = day(minute);
-        Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted);
+        Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted, versions);
         double excess = versions.estimator() == 1 ? 0 : timing.excess();
         if (versions.estimatesGlide()) {
             excess =
-                    glide(day.earlierRhythm.of(before.earlierHalfway(), counted).excess(), excess, minute);
+                    glide(day.earlierRhythm.of(before.earlierHalfway(), counted, versions).excess(), excess, minute);
         }
-        return day.scaling.timed(excess, timing, day.latestRatio).of(counted, variance, versions);
+        Scaling scaling = day.scaling.timed(excess, timing, day.latestRatio);
+        if (versions.withholdsGuesses()) {
+            scaling = day.keyCapLosses.widen(scaling, 0, counted, day.mostRefused);
+        }
+        return scaling.of(counted, variance, versions);
     }
 
     /** A key's events after one minute and up to another, from its published values at both and the waypoints of the later. */
@@ -220,7 +238,9 @@ public final class Estimator {
         double noise = square(calibration.stddevOfChange(keyIndex, since, minute));
         double counted = (double) (now - before);
         if (versions.withholdsGuesses()) {
-            return timed(scaling, since, minute, before, between.halfway(), now).of(counted, noise, versions);
+            Scaling timed = timed(scaling, since, minute, before, between.halfway(), now);
+            double mostRefused = refusedInPeriods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> mostRefused(since, minute));
+            return day(minute).keyCapLosses.widen(timed, (double) before, (double) now, mostRefused).of(counted, noise, versions);
         }
         if (scaling.saturated()) {
             // Scaling up would give mostly noise. Unless it clearly did not, the key keeps its share of the group.
@@ -243,12 +263,12 @@ public final class Estimator {
         double usualBefore = Math.clamp(shareThrough(since, minute).mean(), 0, 1);
         if (since < halfway(minute)) {
             Rhythm.Timing timing = rhythmAfter(since, minute, usualBefore, scaling.ratio())
-                    .of(halfway == null ? null : Long.valueOf(halfway - before), (double) (now - before));
+                    .of(halfway == null ? null : Long.valueOf(halfway - before), (double) (now - before), versions);
             scaling = scaling.timed(timing.excess(), timing, day(minute).latestRatio);
         }
         // No value shows when it was played within a half. One that was unlike its group before may be so there too.
         double expected = usualBefore * (double) now;
-        double lean = expected <= 0 ? 0 : Math.clamp(1 - (double) before / expected, -1, 1);
+        double lean = expected == 0 ? 0 : Math.clamp(1 - (double) before / expected, -1, 1);
         double ratio = scaling.ratio();
         return lean > 0
                 ? scaling.reaching(ratio + lean * (day(minute).latestRatio - ratio))
@@ -295,8 +315,40 @@ public final class Estimator {
                             : latestRatio,
                     anchorVariance,
                     fallsShort,
-                    unmeasured);
+                    unmeasured,
+                    versions.withholdsGuesses() ? keyCapLosses(anchor(minute), minute) : KeyCapLosses.UNKNOWN,
+                    mostRefused(MIDNIGHT, minute));
         });
+    }
+
+    /** A group's listeners are taken to play as much as everyone, and as much of it on repeat. */
+    private KeyCapLosses keyCapLosses(int anchor, int minute) {
+        Caps caps = calibration.parameters().capsOf(keyIndex);
+        Estimator everyones = ofAll == null ? this : ofAll;
+        OptionalDouble listeners = heavyListening.listeners(minute);
+        double eventsEach = listeners.isPresent()
+                ? everyones.counted(MIDNIGHT, minute) / listeners.getAsDouble()
+                : Math.min(caps.points(), USUAL_EVENTS_OVER_KEY_CAP * caps.perKey());
+        double fullCount = caps.perKey() * counted(MIDNIGHT, minute) / eventsEach;
+        double ownRatio = shares(minute).trend.ratio();
+        double shareOfFew = tallies.through(minute).shareOfFew() * ownRatio / (1 + ownRatio);
+        if (keyIndex != 0 || heavyListening.listeners(anchor).isEmpty()) {
+            return new KeyCapLosses(fullCount, 0, shareOfFew);
+        }
+        double ratio = everyones.shares(minute).trend.ratio();
+        return new KeyCapLosses(fullCount, Math.max(0, ratio - heavyListening.ratioForPoints(anchor)) / (1 + ratio), shareOfFew);
+    }
+
+    /** Fixed caps already take a key to be as full as it can be, so they get no further margin here. */
+    private double mostRefused(int since, int minute) {
+        double deviations = calibration.parameters().caps().selfSet() ? RULED_OUT : Interval.Z_95;
+        return tallies.events(tallies.between(since, minute).mostCapped(deviations));
+    }
+
+    /** The group's counted events, or as many as its noise could hide. */
+    private double counted(int since, int minute) {
+        TallyReader.Sample sample = tallies.between(since, minute);
+        return tallies.events(Math.max((double) sample.counted(), 1 + Interval.Z_95 * Math.sqrt(sample.noise())));
     }
 
     private Shares shares(int minute) {
@@ -338,10 +390,7 @@ public final class Estimator {
     private double unmeasuredRatio(double ratio, int minute) {
         int anchor = anchor(minute);
         if (versions.withholdsGuesses()) {
-            double highest = Math.min(
-                    tallies.through(anchor).highestRatio(),
-                    tallies.through(minute).highestRatio());
-            return beyondUsed(highest, ratio);
+            return beyondUsed(deviations -> highestOfDay(minute, deviations), ratio);
         }
         return isUnconfirmed(ratio, anchor) && isUnconfirmed(ratio, minute) && !heavyListening.isRuledOut(anchor)
                 ? Math.min(MOST_UNMEASURED_RATIO, tallies.highestRatio(anchor))
@@ -353,17 +402,24 @@ public final class Estimator {
         if (ofAll != null) {
             return ofAll.unmeasuredRatio(since, minute);
         }
-        double ofDay = Math.min(
-                tallies.through(anchor(minute)).highestRatio(),
-                tallies.through(minute).highestRatio());
         double times = Math.min(LATE_OVER_DAY, (minute + 1.0) / Math.max(1, minute - since));
-        double highest = Math.min(tallies.between(since, minute).highestRatio(), times * ofDay);
-        return beyondUsed(highest, 1 / keptBetween(since, minute).mean() - 1);
+        TallyReader.Sample period = tallies.between(since, minute);
+        return beyondUsed(
+                deviations -> Math.min(period.highestRatio(deviations), times * highestOfDay(minute, deviations)),
+                1 / keptBetween(since, minute).mean() - 1);
+    }
+
+    private double highestOfDay(int minute, double deviations) {
+        return Math.min(
+                tallies.through(anchor(minute)).highestRatio(deviations),
+                tallies.through(minute).highestRatio(deviations));
     }
 
     /** Groups have ratios of their own, so one that everyone's tallies confirm must not raise theirs. */
-    private static double beyondUsed(double highest, double used) {
-        return 1 + highest > CONFIRMED * (1 + used) ? Math.min(Math.max(MOST_UNMEASURED_RATIO, 4 * used), highest) : 0;
+    private static double beyondUsed(DoubleUnaryOperator highestByDeviations, double used) {
+        return 1 + highestByDeviations.applyAsDouble(Interval.Z_95) > CONFIRMED * (1 + used)
+                ? Math.min(Math.max(MOST_UNMEASURED_RATIO, 4 * used), highestByDeviations.applyAsDouble(RULED_OUT))
+                : 0;
     }
 
     /** The halves' ratios are read at an anchor, so that their noise does not move large keys every minute. */
@@ -429,6 +485,7 @@ public final class Estimator {
                 Math.min(ratio, Math.hypot(ratio - least, ratio - ratio / taste)),
                 Math.hypot(most - ratio, ratio * (taste - 1 + overflow)),
                 ratio,
+0,
                 Math.clamp(calibration.parameters().capsOf(keyIndex).perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED),
                 frozen || overflow >= MOST_OVERFLOW);
     }

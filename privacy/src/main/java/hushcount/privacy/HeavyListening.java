@@ -1,6 +1,7 @@
 package hushcount.privacy;
 
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 
 /**
@@ -31,12 +32,16 @@ public final class HeavyListening {
 
     /** The levels that are read; none where caps are fixed, since activity is then not counted. */
     public static List<Integer> levels(Parameters parameters) {
-        int firstHeavy = Math.min(
+        int firstHeavy = firstHeavy(parameters);
+        IntStream levels = parameters.versions().withholdsGuesses()
+                ? IntStream.range(0, Activity.LEVELS)
+                : IntStream.concat(IntStream.range(0, POOLED), IntStream.range(firstHeavy, firstHeavy + POOLED));
+        return levels.filter(_ -> parameters.caps().selfSet()).boxed().toList();
+    }
+
+    private static int firstHeavy(Parameters parameters) {
+        return Math.min(
                 Activity.levelsOf(TIMES_THE_POINTS * parameters.caps().points() - 1), Activity.LEVELS - POOLED);
-        return IntStream.concat(IntStream.range(0, POOLED), IntStream.range(firstHeavy, firstHeavy + POOLED))
-                .filter(_ -> parameters.caps().selfSet())
-                .boxed()
-                .toList();
     }
 
     public static List<byte[]> keys(Parameters parameters) {
@@ -47,15 +52,43 @@ public final class HeavyListening {
         if (!calibration.parameters().caps().selfSet()) {
             return false;
         }
-        double heavy = mean(POOLED, minute);
+        double heavy = heavy(minute);
         return heavy > SURPRISE * stddevOfMean(minute) && heavy > LEAST_SHARE * mean(0, minute);
     }
 
     /** Whether the levels show that it is not common. In the smallest audiences they show neither. */
     boolean isRuledOut(int minute) {
         return calibration.parameters().caps().selfSet()
-                && Math.max(0, mean(POOLED, minute)) + Interval.Z_95 * stddevOfMean(minute)
+                && Math.max(0, heavy(minute)) + Interval.Z_95 * stddevOfMean(minute)
                         < LEAST_SHARE * mean(0, minute);
+    }
+
+    /** Everyone who has played so far; empty where that is not counted, or lost in the noise. From version 3 on. */
+    OptionalDouble listeners(int minute) {
+        return calibration.parameters().caps().selfSet()
+                        && (double) levels.tally(0, minute) > SURPRISE * calibration.stddev(Activity.KEY_INDEX, minute)
+                ? OptionalDouble.of((double) levels.tally(0, minute))
+                : OptionalDouble.empty();
+    }
+
+    /** The events refused for want of points, for each counted one. It errs low, since pacing refuses before points run out. */
+    double ratioForPoints(int minute) {
+        double noise = calibration.stddev(Activity.KEY_INDEX, minute);
+        Activity activity = new Activity(
+                IntStream.range(0, Activity.LEVELS)
+                        .mapToLong(level -> levels.tally(level, minute))
+                        .map(listeners -> (double) listeners > Interval.Z_95 * noise ? listeners : 0)
+                        .boxed()
+                        .toList(),
+                noise);
+        int points = calibration.parameters().caps().points();
+        double spent = activity.demandBetween(0, Pacing.unthinnedShare(minute) * points);
+        return activity.demandBetween(points, Activity.demandOf(Activity.LEVELS)) / spent;
+    }
+
+    private double heavy(int minute) {
+        Parameters parameters = calibration.parameters();
+        return mean(parameters.versions().withholdsGuesses() ? firstHeavy(parameters) : POOLED, minute);
     }
 
     private double stddevOfMean(int minute) {

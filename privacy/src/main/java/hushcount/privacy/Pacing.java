@@ -64,6 +64,11 @@ final class Pacing {
         return Math.min(1, (double) (left * (elapsed + SILENT_MINUTES * budget / Math.max(budget, demand))) / wanted);
     }
 
+    /** Up to this minute, a listener who has asked for less than this share of the points has lost nothing for want of them. */
+    static double unthinnedShare(int minute) {
+        return (double) FAR * PATIENT_MINUTES / (FAR * PATIENT_MINUTES + Tree.MINUTES - minute);
+    }
+
     /** @param fingerprint a keyed hash of the listener and the event's id */
     static boolean keeps(double chance, long fingerprint, int keyIndex) {
         return lot(fingerprint, keyIndex) < chance * (1 << CHANCE_BITS);

@@ -38,7 +38,12 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
         static final Timing MAYBE_LATE = new Timing(0, 1, 0);
     }
 
-    Timing of(@Nullable Long halfway, double counted) {
+    /** From version 3 on, values below zero are read as their mirror image, so that noise's timings cancel in a sum. */
+    Timing of(@Nullable Long halfway, double counted, RuleVersions versions) {
+        return versions.withholdsGuesses() && halfway != null && counted < 0 ? of(-halfway, -counted) : of(halfway, counted);
+    }
+
+    private Timing of(@Nullable Long halfway, double counted) {
         if (halfway == null) {
             return Timing.MAYBE_LATE;
         }

@@ -8,11 +8,12 @@ import static hushcount.privacy.Belief.square;
  * @param ratio the capped events for each counted one
  * @param down how much lower a key's ratio may be
  * @param ceiling a ratio, at least the one used, that the upper end allows for whatever {@code up} is
+ * @param lateExcess how much higher the ratio of a late key is. Noise blurs how many of a key's events were late.
  * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
  */
-record Scaling(double ratio, double down, double up, double ceiling, int run, boolean saturated) {
+record Scaling(double ratio, double down, double up, double ceiling, double lateExcess, int run, boolean saturated) {
     Scaling allowing(double higher) {
-        return new Scaling(ratio, down, up, Math.max(ceiling, higher), run, saturated);
+        return new Scaling(ratio, down, up, Math.max(ceiling, higher), lateExcess, run, saturated);
     }
 
     /** For a key that was played at other hours than its group. An early one may have lost nothing. */
@@ -24,6 +25,7 @@ record Scaling(double ratio, double down, double up, double ceiling, int run, bo
                         Math.min(own, Math.hypot(down, timing.early() * own)),
                         up,
                         Math.max(own, ceiling),
+Math.max(0, latestRatio - own),
                         run,
                         saturated)
                 .reaching(late);
@@ -36,26 +38,36 @@ record Scaling(double ratio, double down, double up, double ceiling, int run, bo
 
     /** A key's ratio may be as low as this. */
     Scaling reachingDown(double lower) {
-        return new Scaling(ratio, Math.clamp(ratio - lower, down, ratio), up, ceiling, run, saturated);
+        return new Scaling(ratio, Math.clamp(ratio - lower, down, ratio), up, ceiling, lateExcess, run, saturated);
     }
 
     /** And as high. */
     Scaling reaching(double higher) {
-        return new Scaling(ratio, down, Math.max(up, higher - ratio), ceiling, run, saturated);
+        return new Scaling(ratio, down, Math.max(up, higher - ratio), ceiling, lateExcess, run, saturated);
+    }
+
+    Scaling saturatedIf(boolean unbounded) {
+        return new Scaling(ratio, down, up, ceiling, lateExcess, run, saturated || unbounded);
     }
 
     Estimate of(double counted, double variance, RuleVersions versions) {
         long value = Math.round(counted * (1 + ratio));
         double chance = run * ratio * Math.abs((double) value);
+        double ownVariance = square(1 + ratio) * variance + chance;
+        // That takes the noise of two values.
+        double ofTiming = versions.withholdsGuesses() ? 2 * square(lateExcess) * variance : 0;
+        Estimate.UpperEnd upperEnd = new Estimate.UpperEnd(
+                square(1 + ceiling) * variance + chance + ofTiming, counted * Math.max(up, ceiling - ratio));
         return new Estimate(
                 value,
-                square(1 + ratio) * variance + chance,
+                ownVariance,
                 counted * down,
                 counted * up,
-                new Estimate.UpperEnd(square(1 + ceiling) * variance + chance, counted * Math.max(up, ceiling - ratio)),
+                upperEnd,
                 ratio / (1 + ratio),
                 Math.max(1, Math.abs((double) value)),
                 saturated,
+                versions.withholdsGuesses() && Estimate.mayBeFarOff(value, ownVariance, counted * down, upperEnd),
                 versions.withholdsGuesses());
     }
 }

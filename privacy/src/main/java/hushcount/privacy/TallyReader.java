@@ -67,12 +67,13 @@ final class TallyReader {
         }
 
         /** The highest ratio that the noise leaves open. Infinite if the counted events may be mere noise. */
-        double highestRatio() {
-            long surelyCounted = Math.round((double) counted - Interval.Z_95 * Math.sqrt(noise));
-            return surelyCounted < 0
-                    ? Double.POSITIVE_INFINITY
-                    : (Math.max(0, capped) + Interval.Z_95 * Math.sqrt(noise * cappedNoiseFactor))
-                            / (double) Math.max(1, surelyCounted);
+        double highestRatio(double deviations) {
+            long surelyCounted = Math.round((double) counted - deviations * Math.sqrt(noise));
+            return surelyCounted < 0 ? Double.POSITIVE_INFINITY : mostCapped(deviations) / (double) Math.max(1, surelyCounted);
+        }
+
+        double mostCapped(double deviations) {
+            return Math.max(0, capped) + deviations * Math.sqrt(noise * cappedNoiseFactor);
         }
 
         double shareOfFew() {
@@ -119,6 +120,11 @@ final class TallyReader {
 
     long counted(int minute) {
         return value(COUNTED_TIER, minute);
+    }
+
+    /** So many events of a {@link Sample}'s units. */
+    double events(double units) {
+        return units * (double) rule.stride(COUNTED_TIER);
     }
 
     /** The share of the events counted by one minute that were counted by an earlier one. */

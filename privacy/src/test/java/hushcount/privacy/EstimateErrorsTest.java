@@ -8,6 +8,7 @@ import hushcount.privacy.SimulatedDay.Reading;
 import hushcount.privacy.SimulatedDay.Track;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,9 @@ class EstimateErrorsTest {
 
     private static final int DRAWS = 12;
     private static final int SAMPLE = 1000;
+
+    /** A key with ten times this share of the events may have reached the cap on one key with most listeners. */
+    private static final double BELOW_KEY_CAP = 0.005;
 
     @Test
     void aSmallHeavyAudiencesEstimateIsCloseOrFlagged() {
@@ -72,21 +76,17 @@ class EstimateErrorsTest {
         "2016, 2e6, true"
     })
     void whatIsShownIsCloseAndWithinItsInterval(int events, double listeners, boolean mostlyShown) {
-        List<SimulatedDay> days = IntStream.range(FIRST_DRAW, FIRST_DRAW + DRAWS)
-                .mapToObj(draw -> new SimulatedDay(CALIBRATION, events, listeners, SAMPLE, draw, 0, 0))
-                .toList();
-        Function<Function<SimulatedDay, Stream<Reading>>, List<Reading>> read =
-                readings -> days.stream().flatMap(readings).toList();
-        List<Reading> steady = read.apply(day -> totals(day.playedOnly(0, 24, 0.05)));
-
-        assertHold("a steady key", steady);
-        assertHold("its hours", read.apply(day -> hours(day.playedOnly(0, 24, 0.05))));
-        assertHold("a night key", read.apply(day -> totals(day.playedOnly(0, 3, 0.05))));
-        assertHold("its change since 00:20", read.apply(day -> changes(day.playedOnly(0, 3, 0.05), 20)));
-        assertHold("a key that stops at noon", read.apply(day -> totals(day.playedOnly(0, 12, 0.05))));
-        assertHold("an evening key", read.apply(day -> totals(day.playedOnly(18, 24, 0.05))));
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, events, listeners, SAMPLE, draw, 0, 0));
+        for (double share : new double[] {BELOW_KEY_CAP, 0.05}) {
+            assertHold("a steady key", read(days, day -> totals(day.playedOnly(0, 24, share))));
+            assertHold("its hours", read(days, day -> hours(day.playedOnly(0, 24, share))));
+            assertHold("a night key", read(days, day -> totals(day.playedOnly(0, 3, share))));
+            assertHold("its change since 00:20", read(days, day -> changes(day.playedOnly(0, 3, share), 20)));
+            assertHold("a key that stops at noon", read(days, day -> totals(day.playedOnly(0, 12, share))));
+            assertHold("an evening key", read(days, day -> totals(day.playedOnly(18, 24, share))));
+        }
         if (mostlyShown) {
-            assertThat(steady).filteredOn(key -> key.estimate().withheld()).hasSizeLessThan(steady.size() / 2);
+            assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, BELOW_KEY_CAP))));
         }
     }
 
@@ -95,14 +95,31 @@ class EstimateErrorsTest {
         assertCloseOrFlagged(botDay(40, 30_000).playedOnly(0, 24, 0.01, LAST));
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 300, true", "100, 1000, true", "40, 1000, true", "200, 2000, false", "100, 5000, false"})
+    void someBotsLeaveTheOtherKeysInTheirIntervals(int botsIn4000, int loops, boolean mostlyShown) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 92, 2e6, 4000, draw, botsIn4000, loops));
+        List<Reading> totals = read(days, day -> totals(day.playedOnly(0, 24, 0.01)));
+        assertHold("another key", totals);
+        assertHold("its hours", read(days, day -> hours(day.playedOnly(0, 24, 0.01))));
+        if (mostlyShown) {
+            assertMostlyShown(totals);
+        }
+    }
+
+    /** Fixed caps count no activity, so nothing tells the bots' first few hundred plays from heavy listeners'. */
     @Test
-    @KnownBug(ids = "A24", shownBy = UNFLAGGED)
-    void someBotsLeaveTheOtherKeysInTheirIntervals() {
-        Stream<Reading> readings = totals(botDay(100, 1000).playedOnly(0, 24, 0.01));
-        assertThat(readings.filter(key -> !key.estimate().withheld() && isOutsideItsInterval(key))
-                        .count())
-                .as(UNFLAGGED)
-                .isLessThan(minutes().count() / 10);
+    @KnownBug(ids = "A24", shownBy = "outside the interval")
+    void someBotsLeaveTheOtherKeysInTheirIntervalsUnderFixedCaps() {
+        Calibration fixed = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()));
+        SimulatedDay day = new SimulatedDay(fixed, 92, 2e6, 4000, FIRST_DRAW, 100, 1000);
+        assertHold("another key", totals(day.playedOnly(0, 24, 0.01)).toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 8000", "40, 30000"})
+    void aLoopedKeyIsFlaggedAllDayWhereBotsMakeMostOfTheEvents(int botsIn4000, int loops) {
+        totals(botDay(botsIn4000, loops).looped()).forEach(EstimateErrorsTest::assertCloseOrFlagged);
     }
 
     @Test
@@ -118,7 +135,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A25", shownBy = UNFLAGGED)
     void unplayedKeysDoNotBringBackAGuess() {
         for (int draw = FIRST_DRAW; draw < FIRST_DRAW + DRAWS; draw++) {
             SimulatedDay day = new SimulatedDay(CALIBRATION, 2016, 90_000, SAMPLE, draw, 0, 0);
@@ -126,9 +142,7 @@ class EstimateErrorsTest {
             List<Track> unplayed = day.unplayed(100);
             minutes().filter(minute -> night.at(minute).estimate().withheld()).forEach(minute -> {
                 Reading alone = night.at(minute);
-                Estimate sum = unplayed.stream()
-                        .map(key -> key.at(minute).estimate())
-                        .reduce(alone.estimate(), Estimate::plus);
+                Estimate sum = withUnplayed(alone, unplayed, minute).estimate();
                 if (!sum.withheld()) {
                     assertThat(sum.value() - 3 * Math.sqrt(sum.variance()))
                             .as("%s: %d for %d at %d", UNFLAGGED, sum.value(), alone.raw(), minute)
@@ -139,19 +153,71 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A29", shownBy = UNFLAGGED)
-    void aHitThatOrdinaryListenersRepeatStaysInItsInterval() {
-        List<Reading> hits = IntStream.range(FIRST_DRAW, FIRST_DRAW + DRAWS)
-                .mapToObj(draw -> new SimulatedDay(CALIBRATION, 50, 30_000, SAMPLE, draw, 0, 0, 0.09)
-                        .looped()
-                        .at(LAST))
-                .toList();
-        assertThat(hits.stream()
-                        .filter(hit -> !hit.estimate().withheld()
-                                && hit.raw() > hit.estimate().high())
-                        .count())
-                .as(UNFLAGGED)
-                .isLessThanOrEqualTo(DRAWS / 10);
+    void unplayedKeysDoNotSpoilASoundEstimate() {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 2016, 90_000, SAMPLE, draw, 0, 0));
+        List<Reading> sums = read(days, day -> {
+            Track steady = day.playedOnly(0, 24, 0.002);
+            List<Track> unplayed = day.unplayed(500);
+            return minutes()
+                    .filter(minute -> minute % 5 == 0 && !steady.at(minute).estimate().withheld())
+                    .mapToObj(minute -> withUnplayed(steady.at(minute), unplayed, minute));
+        });
+        assertHold("a sum", sums);
+        assertThat(sums).filteredOn(sum -> sum.estimate().withheld()).hasSizeLessThan(sums.size() / 10);
+    }
+
+    @Test
+    void aSumOfKeysThatAreNoGuessesIsNoneEvenIfTheyCancel() {
+        SimulatedDay day = new SimulatedDay(CALIBRATION, 92, 2e6);
+        List<Estimate> unplayed =
+                day.unplayed(100).stream().map(key -> key.at(LAST).estimate()).toList();
+        assertThat(unplayed).noneMatch(Estimate::withheld);
+        assertThat(unplayed.stream().flatMap(one -> unplayed.stream().map(one::plus))).noneMatch(Estimate::withheld);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "50, 30000, 0.09, true, false",
+        "50, 30000, 0.3, true, false",
+        "50, 2e6, 0.02, true, true",
+        "50, 2e6, 0.09, true, true",
+        "200, 2e6, 0.02, true, true",
+        "200, 2e6, 0.09, true, false",
+        "50, 2e6, 0.09, false, true",
+        "200, 2e6, 0.09, false, false"
+    })
+    void aHitThatOrdinaryListenersRepeatStaysInItsInterval(
+            int events, double listeners, double share, boolean selfSet, boolean mostlyShown) {
+        Calibration calibration =
+                selfSet ? CALIBRATION : Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()));
+        List<SimulatedDay> days =
+                days(draw -> new SimulatedDay(calibration, events, listeners, SAMPLE, draw, 0, 0, share));
+        List<Reading> totals = read(days, day -> totals(day.looped()));
+        assertHold("the hit", totals);
+        assertHold("the hit at the day's end", read(days, day -> Stream.of(day.looped().at(LAST))));
+        assertHold("its hours", read(days, day -> hours(day.looped())));
+        assertHold("its change since 00:20", read(days, day -> changes(day.looped(), 20)));
+        if (mostlyShown) {
+            assertMostlyShown(totals);
+        }
+    }
+
+    private static List<SimulatedDay> days(IntFunction<SimulatedDay> ofDraw) {
+        return IntStream.range(FIRST_DRAW, FIRST_DRAW + DRAWS).mapToObj(ofDraw).toList();
+    }
+
+    private static List<Reading> read(List<SimulatedDay> days, Function<SimulatedDay, Stream<Reading>> readings) {
+        return days.stream().flatMap(readings).toList();
+    }
+
+    private static Reading withUnplayed(Reading played, List<Track> unplayed, int minute) {
+        return new Reading(
+                played.raw(),
+                unplayed.stream().map(key -> key.at(minute).estimate()).reduce(played.estimate(), Estimate::plus));
+    }
+
+    private static void assertMostlyShown(List<Reading> readings) {
+        assertThat(readings).filteredOn(key -> key.estimate().withheld()).hasSizeLessThan(readings.size() / 2);
     }
 
     private static SimulatedDay botDay(int botsIn4000, int loops) {
@@ -174,7 +240,7 @@ class EstimateErrorsTest {
         return IntStream.range(1, 24).mapToObj(hour -> key.between(60 * hour - 1, 60 * hour + 59));
     }
 
-    /** A day's readings share their noise, so a 95% interval is asked to hold nine in ten of them. */
+    /** A day's readings share their noise, so a 95% interval is asked to hold nine in ten of those that are shown. */
     private static void assertHold(String what, List<Reading> readings) {
         List<Reading> shown = readings.stream()
                 .filter(key -> key.raw() > 0 && !key.estimate().withheld())
@@ -183,10 +249,10 @@ class EstimateErrorsTest {
                         .filter(EstimateErrorsTest::isOutsideItsInterval)
                         .count())
                 .as("outside the interval: " + what)
-                .isLessThanOrEqualTo(readings.size() / 10);
+                .isLessThanOrEqualTo(shown.size() / 10);
         assertThat(shown.stream().filter(EstimateErrorsTest::isFarOff).count())
                 .as("far off: " + what)
-                .isLessThanOrEqualTo(readings.size() / 40);
+                .isLessThanOrEqualTo(shown.size() / 40);
     }
 
     private static boolean isOutsideItsInterval(Reading key) {

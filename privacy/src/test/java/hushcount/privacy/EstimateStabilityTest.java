@@ -3,9 +3,12 @@ package hushcount.privacy;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +49,28 @@ class EstimateStabilityTest {
         "2000000, 0.2"
     })
     void anEstimateIsAsCloseAsItsCountAndAsSteady(int listeners, double cappedPerCountedAtMidnight) {
+        Outcome outcome = simulate(listeners, cappedPerCountedAtMidnight);
+        double allowance = cappedPerCountedAtMidnight == 0 ? 0.01 * DAYS * MINUTES * (double) outcome.rawAtNoon : 0;
+        assertThat(outcome.ofEstimate.errors).isLessThan(outcome.ofCount.errors + allowance);
+        // A large key's own noise is less than that of its group's pace, so nothing can smooth it.
+        Misses limit = listeners < LISTENERS_OF_LARGE_KEY ? outcome.ofCount : outcome.ofScaledCount;
+        assertThat(outcome.ofEstimate.squaredSwings).isLessThan(limit.squaredSwings);
+        double needlessScaling = cappedPerCountedAtMidnight == 0 && listeners >= LISTENERS_OF_LARGE_KEY ? 1.05 : 1;
+        assertThat(outcome.ofEstimate.worstSwing).isLessThan(needlessScaling * limit.worstSwing);
+    }
+
+    @Test
+    @KnownBug(ids = "T3", shownBy = "a large key's worst swing")
+    void aLargeKeysEstimateSwingsLessThanItsUnscaledCount() {
+        assertThat(Stream.of(simulate(300_000, 0), simulate(300_000, 0.2), simulate(2_000_000, 0.2))
+                        .mapToDouble(outcome -> outcome.ofEstimate.worstSwing / outcome.ofCount.worstSwing).max().orElseThrow())
+                .as("a large key's worst swing")
+                .isLessThan(1);
+    }
+
+    private record Outcome(Misses ofCount, Misses ofScaledCount, Misses ofEstimate, long rawAtNoon) {}
+
+    private static Outcome simulate(int listeners, double cappedPerCountedAtMidnight) {
         IntToDoubleFunction all = minute -> (minute + 1.0) / MINUTES * listeners * EVENTS_PER_LISTENER;
         IntToDoubleFunction counted =
                 minute -> all.applyAsDouble(minute) / (1 + cappedPerCountedAtMidnight * minute / MINUTES);
@@ -77,13 +102,7 @@ class EstimateStabilityTest {
             ofScaledCount.add(scaled, raw, raw);
             ofEstimate.add(estimates, raw, raw);
         }
-        double allowance = cappedPerCountedAtMidnight == 0 ? 0.01 * DAYS * MINUTES * (double) raw[MINUTES / 2] : 0;
-        assertThat(ofEstimate.errors).isLessThan(ofCount.errors + allowance);
-        // A large key's own noise is less than that of its group's pace, so nothing can smooth it.
-        Misses limit = listeners < LISTENERS_OF_LARGE_KEY ? ofCount : ofScaledCount;
-        assertThat(ofEstimate.squaredSwings).isLessThan(limit.squaredSwings);
-        double needlessScaling = cappedPerCountedAtMidnight == 0 && listeners >= LISTENERS_OF_LARGE_KEY ? 1.05 : 1;
-        assertThat(ofEstimate.worstSwing).isLessThan(needlessScaling * limit.worstSwing);
+        return new Outcome(ofCount, ofScaledCount, ofEstimate, raw[MINUTES / 2]);
     }
 
     /** Nobody here has enough capped events to reach the sparser tiers, which hold only noise. */

@@ -27,6 +27,10 @@ class EstimatorTest {
 
     private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
 
+    private static RuleVersions versions(int estimator) {
+        return new RuleVersions(estimator, estimator);
+    }
+
     /** Tallies of so many counted and capped events, before the present minute and at it. */
     private static Estimator.Published tallies(double counted, double countedNow, double capped, double cappedNow) {
         double[][] events = {{counted, countedNow}, {capped, cappedNow}};
@@ -144,9 +148,11 @@ class EstimatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2016, 4000, true", "2016, 15000, true", "92, 4000, false", "92, 10000, false"})
-    void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(int events, int listeners, boolean flagged) {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(SECOND)), events, listeners);
+    @CsvSource({
+        "2, 2016, 4000, true", "2, 2016, 15000, true", "2, 92, 4000, false", "2, 92, 10000, false",
+        "3, 2016, 4000, true", "3, 2016, 15000, true", "3, 92, 90000, false"})
+    void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(int version, int events, int listeners, boolean flagged) {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), events, listeners);
         Estimate total = day.total(MINUTES - 1);
         assertThat((flagged ? 2 * total.value() : total.high()) < day.raw(MINUTES - 1))
                 .isEqualTo(flagged);
@@ -174,9 +180,9 @@ class EstimatorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {300, 3000, 25_000})
-    void noiseInTheActivityDoesNotFlagASmallAudienceOfLightListeners(int listeners) {
-        Calibration calibration = Calibration.of(Parameters.DEFAULT.withVersions(SECOND));
+    @CsvSource({"2, 300", "2, 3000", "2, 25000", "3, 300", "3, 3000", "3, 25000"})
+    void noiseInTheActivityDoesNotFlagASmallAudienceOfLightListeners(int version, int listeners) {
+        Calibration calibration = Calibration.of(Parameters.DEFAULT.withVersions(versions(version)));
         Publisher publisher = Fixtures.publisher(calibration);
         // Each draw has keys of its own, and so noise of its own.
         IntFunction<Estimator.Published> activity = draw -> (position, minute) -> {
@@ -187,22 +193,23 @@ class EstimatorTest {
         assertThat(IntStream.range(0, 4000))
                 .noneMatch(draw -> new Estimator(calibration, 0, tallies, activity.apply(draw))
                         .total(MINUTE, steady(listeners), listeners)
-                        .saturated());
+                        .unbounded());
     }
 
     @ParameterizedTest
-    @CsvSource({"4.5, false", "6, true"})
-    void aSmallAudiencesCappedEventsMustBeFarBeyondNoiseToFlagIt(double deviations, boolean flagged) {
+    @CsvSource({"2, 4.5, false", "2, 6, true", "3, 4.5, false", "3, 6, true"})
+    void aSmallAudiencesCappedEventsMustBeFarBeyondNoiseToFlagIt(int version, double deviations, boolean flagged) {
         int index = Tallies.indexOf(Tallies.ALL_COUNTED, 0);
         Estimator.Published tallies =
                 (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
-        Estimator estimator = new Estimator(Calibration.of(PARAMETERS.withVersions(SECOND)), 0, tallies, (_, _) -> 0);
-        assertThat(estimator.total(MINUTE, steady(100), 100).saturated()).isEqualTo(flagged);
+        Estimator estimator = new Estimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, tallies, (_, _) -> 0);
+        assertThat(estimator.total(MINUTE, steady(100), 100).unbounded()).isEqualTo(flagged);
     }
 
-    @Test
-    void theUpperEndDoesNotAllowForHeavyListeningThatTheActivityRulesOut() {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(SECOND)), 92, 8000);
+    @ParameterizedTest
+    @CsvSource({"2, 8000", "3, 15000"})
+    void theUpperEndDoesNotAllowForHeavyListeningThatIsRuledOut(int version, int listeners) {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), 92, listeners);
         assertThat(day.total(MINUTES - 1).high()).isBetween(day.raw(MINUTES - 1), 3 * day.raw(MINUTES - 1));
     }
 

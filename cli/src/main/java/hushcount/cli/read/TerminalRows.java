@@ -34,6 +34,8 @@ record TerminalRows(List<JsonNode> rows) {
                     shown.put(prefix + "estimate_range", range(row, prefix));
                 } else if (name.equals(prefix + "refused_percent")) {
                     shown.put("refused %", value.isNull() ? "" : value.asString());
+                } else if (name.equals("moved") && isSaturated(row, "")) {
+                    shown.put(name, "saturated");
                 } else if (!ABOUT_ESTIMATE.contains(name.replaceFirst("^change_", ""))
                         && (prefix.isEmpty() || !ABOUT_COUNT.contains(name))
                         && (gaps || !COVERAGE.contains(name))) {
@@ -61,12 +63,12 @@ record TerminalRows(List<JsonNode> rows) {
         }
         if (rows.stream().anyMatch(row -> isSaturated(row, "") || isSaturated(row, "change_"))) {
             notes.add(
-                    "A saturated estimate could be several times off: the caps refused nearly all events, or there are too few"
+                    "A saturated estimate could be several times off: the caps may have refused most of its events, or there are too few"
                             + " to measure how many. Ask the operator for larger caps or a larger estimate.share.");
         }
         if (rows.stream().anyMatch(row -> row.has("moved"))) {
             notes.add(
-                    "Of the rows with moved = true, at most 1 in 20 is expected to be chance. An empty one is saturated or unlisted.");
+                    "Of the rows with moved = true, at most 1 in 20 is expected to be chance. An empty one is unlisted.");
         }
         if (hasGaps()) {
             notes.add(

@@ -1,6 +1,7 @@
 package hushcount.cli.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.fixtures.Lengthy;
 import hushcount.generator.Shape;
@@ -12,23 +13,41 @@ import org.junit.jupiter.api.Test;
 @Lengthy
 class HeavyDayTest {
     @Test
-    void aSampleForecastsAHeavyAudienceOrSaysThatItCannot() {
+    void aSampleThatMissesMostKeysSaysThatItCannotTell() {
         Shape shape = Shape.TIDEWELL.withListeners(10_000);
-        List<Parameters> setting = List.of(Parameters.DEFAULT.withEpsilon(1000));
-        Forecast whole = Forecast.of(
-                        Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, setting, 1)
+        Outlook projected = project(shape, 1000);
+
+        assertWithinRanges(whole(shape, 1000), projected);
+        assertThat(projected.ofEstimates().isTooWideToTell()).isTrue();
+    }
+
+    @Test
+    void aSampleForecastsAHeavyAudienceOfASmallCatalogue() {
+        Shape shape = new Shape(8000, 500, 0.5, 1, 600, 300, 2.5, 0, 0, Shape.Turns.NATURAL);
+        Forecast whole = whole(shape, 12);
+        Outlook projected = project(shape, 12);
+
+        assertThat(whole.cappedShare()).isGreaterThan(0.75);
+        assertThat(whole.usefulShare()).isBetween(0.2, 0.8);
+        assertWithinRanges(whole, projected);
+        assertThat(projected.ofEstimates().isTooWideToTell()).isFalse();
+        // The margin that an ordinary day is held to.
+        assertThat(projected.forecast().usefulShare()).isCloseTo(whole.usefulShare(), withinPercentage(20));
+    }
+
+    private static Forecast whole(Shape shape, double epsilon) {
+        return Forecast.of(Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, List.of(Parameters.DEFAULT.withEpsilon(epsilon)), 1)
                 .getFirst();
+    }
 
-        Outlook projected =
-                Projection.of(Audience.generated(shape, 1_000_000), setting).getFirst();
+    private static Outlook project(Shape shape, double epsilon) {
+        return Projection.of(Audience.generated(shape, 1_000_000), List.of(Parameters.DEFAULT.withEpsilon(epsilon))).getFirst();
+    }
 
+    private static void assertWithinRanges(Forecast whole, Outlook projected) {
         ShareRange range = projected.ofEstimates();
         assertThat(whole.usefulShare()).isPositive().isBetween(range.low(), range.high());
         assertThat(whole.usefulShareOfCounts())
                 .isBetween(projected.ofCounts().low(), projected.ofCounts().high());
-        if (!range.isTooWideToTell()) {
-            // The margin that an ordinary day is held to.
-            assertThat(projected.forecast().usefulShare()).isLessThan(1.2 * whole.usefulShare());
-        }
     }
 }

@@ -20,6 +20,14 @@ class TerminalRowsTest {
     }
 
     @Test
+    void aMoverWithoutFiguresSaysWhy() {
+        TerminalRows rows = new TerminalRows(List.of(Json.MAPPER.readTree("""
+                {"movement": null, "moved": null, "saturated": true}""")));
+        assertThat(rows.table().toString()).containsSubsequence("moved", "saturated");
+        assertThat(rows.notes()).anyMatch(note -> note.startsWith("A saturated estimate"));
+    }
+
+    @Test
     void aSaturatedOrPartialChangeSaysSo() {
         TerminalRows rows = of("""
                 , "change": 5, "change_estimate": 700, "change_estimate_low": -90, "change_estimate_high": null,

@@ -40,6 +40,10 @@ record Movement(long earlier, long later, double stddev, boolean withheld) {
         return Math.sqrt(first * first + second * second - 2 * correlation * first * second);
     }
 
+    boolean saturated() {
+        return Double.isInfinite(stddev);
+    }
+
     long size() {
         return later - earlier;
     }

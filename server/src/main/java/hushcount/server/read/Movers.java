@@ -27,7 +27,8 @@ final class Movers {
             new Column("earlier_events", Column.Type.INTEGER),
             new Column("change_since", Column.Type.MINUTE),
             new Column("minute", Column.Type.MINUTE),
-            new Column("earlier_minute", Column.Type.MINUTE));
+            new Column("earlier_minute", Column.Type.MINUTE),
+            new Column("saturated", Column.Type.FLAG));
 
     /** Of those that are said to have moved, at most this share is expected not to have. */
     private static final double FALSE_DISCOVERY_RATE = 0.05;
@@ -35,7 +36,7 @@ final class Movers {
     /** A row's movement, and its places in the lists that rank it. */
     static final int HEAP_BYTES_PER_ROW = 100;
 
-    /** @param movement null unless it has a change in both periods, and no estimate is withheld */
+    /** @param movement null unless it has a change in both periods */
     private record Mover(
             Supplier<List<? extends @Nullable String>> labels,
             @Nullable Movement movement,
@@ -100,7 +101,7 @@ final class Movers {
                 movers.stream()
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
                                 .thenComparingLong(
-                                        mover -> mover.movement == null ? 1 : -Math.abs(mover.movement.size())))
+                                        mover -> mover.movement == null || mover.movement.withheld() ? 1 : -Math.abs(mover.movement.size())))
                         .map(mover -> cells(mover, mover.pValue <= cut)),
                 readings.layout().counted());
     }
@@ -127,7 +128,7 @@ final class Movers {
             return new Mover(labels, null, 1);
         }
         Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
-        return new Mover(labels, movement.withheld() ? null : movement, movement.pValue());
+        return new Mover(labels, movement, movement.pValue());
     }
 
     private static double largestPValueOfAMover(double[] sorted) {
@@ -171,9 +172,9 @@ final class Movers {
         int at = labels.size();
         @Nullable Object[] cells = labels.toArray(new Object[at + COLUMNS.size()]);
         Movement movement = mover.movement;
-        if (movement != null) {
+        if (movement != null && !movement.withheld()) {
             cells[at] = movement.size();
-            if (Double.isFinite(movement.stddev())) {
+            if (!movement.saturated()) {
                 Interval interval = Interval.ofRow(movement.size(), movement.stddev());
                 cells[at + 1] = interval.low();
                 cells[at + 2] = interval.high();
@@ -185,6 +186,7 @@ final class Movers {
         cells[at + 6] = since;
         cells[at + 7] = later.end().minute();
         cells[at + 8] = earlier.end().minute();
+        cells[at + 9] = movement == null ? null : movement.saturated();
         return cells;
     }
 }

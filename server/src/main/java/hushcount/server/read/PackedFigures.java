@@ -13,6 +13,7 @@ final class PackedFigures {
     private static final int ESTIMATED = 2;
     private static final int UNBOUNDED = 4;
     private static final int WITHHOLDS_GUESS = 8;
+    private static final int HOLDS_GUESS = 16;
 
     private final ByteBuffer packed;
 
@@ -44,7 +45,7 @@ final class PackedFigures {
     }
 
     private static int flagsOf(Estimate estimate) {
-        return ESTIMATED | (estimate.unbounded() ? UNBOUNDED : 0) | (estimate.withholdsGuess() ? WITHHOLDS_GUESS : 0);
+        return ESTIMATED | (estimate.unbounded() ? UNBOUNDED : 0) | (estimate.holdsGuess() ? HOLDS_GUESS : 0) | (estimate.withholdsGuess() ? WITHHOLDS_GUESS : 0);
     }
 
     @Nullable
@@ -69,6 +70,7 @@ final class PackedFigures {
                                 packed.getDouble(),
                                 packed.getDouble(),
                                 (flags & UNBOUNDED) != 0,
+(flags & HOLDS_GUESS) != 0,
                                 (flags & WITHHOLDS_GUESS) != 0));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +64,20 @@ class MoversTest extends WithStagedNode {
         assertThat(rows.subList(0, SURGING / 10))
                 .allMatch(row -> Integer.parseInt(row.required("album").asString()) < SURGING / 10)
                 .allMatch(row -> row.required("moved").asBoolean());
+    }
+
+    @Test
+    void aMoverWithoutAnEstimateSaysThatItIsSaturated() throws Exception {
+        restart(Parameters.DEFAULT, true);
+        node.counters.play(100, 0, "1", "US");
+        String question = "{'since':'60m','keys':[{'track':'1','region':'US'}]}";
+        assertThat(node.ask("/v1/movers", question).json().at("/rows/0/saturated").toString()).isEqualTo("false");
+
+        node.counters.play(0, Tallies.ALL_COUNTED);
+        node.counters.play(0, Tallies.GROUP_COUNTED, "US");
+        JsonNode row = node.ask("/v1/movers", question).json().at("/rows/0");
+        assertThat(row.required("movement").isNull()).isTrue();
+        assertThat(row.required("saturated").asBoolean()).isTrue();
     }
 
     @Test

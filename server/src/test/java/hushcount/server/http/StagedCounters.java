@@ -88,13 +88,13 @@ final class StagedCounters implements CounterReader {
         int ofDay = Minutes.ofDay(minute);
         Surge surge = surges.getOrDefault(key, new Surge(0, 0));
         long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
-        long perMinute = playsAMinute.getOrDefault(key, isEveryonesCountedTally(key) ? TALLIED_A_MINUTE : 0);
+        long perMinute = playsAMinute.getOrDefault(key, isCountedTally(key) ? TALLIED_A_MINUTE : 0);
         return publisher.publish(key, 0, key.length, ofDay, perMinute * (ofDay + 1) + extra);
     }
 
-    private static boolean isEveryonesCountedTally(byte[] key) {
+    private static boolean isCountedTally(byte[] key) {
         return IntStream.range(0, Parameters.MAX_KEYS)
-                .anyMatch(owner -> KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.ALL_COUNTED, owner));
+                .anyMatch(owner -> KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.ALL_COUNTED, owner) || KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.GROUP_COUNTED, owner));
     }
 
     @Override
