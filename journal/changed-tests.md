@@ -165,3 +165,15 @@ The first failures, in no order, were one total outside its interval where none 
 | `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them |
 | `IdArchiveTest.idsStayInMemoryWhileNoFileCanBeMade` | Expected the failure that was H42. It now expects an archive in memory, checks every id, and again after the move to disk. | Not yet by another |
 | `RpcTest`, `FullDiskIT` | Three sleeps became waits for a condition ([T4](bugs/T4.md)). The assertions are the same. | Not yet by another |
+
+## The estimates' tests, made stricter
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `EstimateErrorsTest` | `assertHold` takes its limits from the readings shown. Each case also runs with a key of 0.5% of the events, and the floor on what is shown moved to that key: one of 5% cannot be told from a hit that `per_key` cuts (A29). The cases of bots and hits run on twelve draws. |
+| `EstimatorTest` | The four guards against needless flags run under version 3 too: two on its `unbounded` flag, since small audiences are null anyway, and two with larger audiences. The flagged cases run under both. A null morning key still skips its bound. |
+| `EstimateStabilityTest` | The first limit on large keys' worst swing is back, as a known bug (T3). |
+| `HeavyDayTest` | Its day must say that it cannot tell. A second heavy day must tell, and be within 20% either way. |
+| `StagedCounters` | Regions have counted tallies too. A key with more events than its region is now null. |

@@ -70,7 +70,8 @@ public record Estimate(
         double size = Math.max(1, Math.abs((double) value));
         return Math.abs(biasDown) > (1 - 1 / MOST_TIMES_TOO_HIGH) * size
                 || Math.abs(upperEnd.bias) > (MOST_TIMES_TOO_LOW - 1) * size
-                || (size < CLEAR_OF_NOISE * Math.sqrt(variance) && upperEnd.variance > Belief.square(MOST_TIMES_TOO_LOW) * variance);
+                || (size < CLEAR_OF_NOISE * Math.sqrt(variance)
+                        && upperEnd.variance > Belief.square(MOST_TIMES_TOO_LOW) * variance);
     }
 
     /** Whether readers get null in place of the value and the refused share. */

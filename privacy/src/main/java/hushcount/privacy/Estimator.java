@@ -222,8 +222,12 @@ public final class Estimator {
         Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted, versions);
         double excess = versions.estimator() == 1 ? 0 : timing.excess();
         if (versions.estimatesGlide()) {
-            excess =
-                    glide(day.earlierRhythm.of(before.earlierHalfway(), counted, versions).excess(), excess, minute);
+            excess = glide(
+                    day.earlierRhythm
+                            .of(before.earlierHalfway(), counted, versions)
+                            .excess(),
+                    excess,
+                    minute);
         }
         Scaling scaling = day.scaling.timed(excess, timing, day.latestRatio);
         if (versions.withholdsGuesses()) {
@@ -239,8 +243,12 @@ public final class Estimator {
         double counted = (double) (now - before);
         if (versions.withholdsGuesses()) {
             Scaling timed = timed(scaling, since, minute, before, between.halfway(), now);
-            double mostRefused = refusedInPeriods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> mostRefused(since, minute));
-            return day(minute).keyCapLosses.widen(timed, (double) before, (double) now, mostRefused).of(counted, noise, versions);
+            double mostRefused =
+                    refusedInPeriods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> mostRefused(since, minute));
+            return day(minute)
+                    .keyCapLosses
+                    .widen(timed, (double) before, (double) now, mostRefused)
+                    .of(counted, noise, versions);
         }
         if (scaling.saturated()) {
             // Scaling up would give mostly noise. Unless it clearly did not, the key keeps its share of the group.
@@ -336,7 +344,8 @@ public final class Estimator {
             return new KeyCapLosses(fullCount, 0, shareOfFew);
         }
         double ratio = everyones.shares(minute).trend.ratio();
-        return new KeyCapLosses(fullCount, Math.max(0, ratio - heavyListening.ratioForPoints(anchor)) / (1 + ratio), shareOfFew);
+        return new KeyCapLosses(
+                fullCount, Math.max(0, ratio - heavyListening.ratioForPoints(anchor)) / (1 + ratio), shareOfFew);
     }
 
     /** Fixed caps already take a key to be as full as it can be, so they get no further margin here. */
@@ -485,7 +494,7 @@ public final class Estimator {
                 Math.min(ratio, Math.hypot(ratio - least, ratio - ratio / taste)),
                 Math.hypot(most - ratio, ratio * (taste - 1 + overflow)),
                 ratio,
-0,
+                0,
                 Math.clamp(calibration.parameters().capsOf(keyIndex).perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED),
                 frozen || overflow >= MOST_OVERFLOW);
     }

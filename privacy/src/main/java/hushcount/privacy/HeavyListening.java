@@ -40,8 +40,7 @@ public final class HeavyListening {
     }
 
     private static int firstHeavy(Parameters parameters) {
-        return Math.min(
-                Activity.levelsOf(TIMES_THE_POINTS * parameters.caps().points() - 1), Activity.LEVELS - POOLED);
+        return Math.min(Activity.levelsOf(TIMES_THE_POINTS * parameters.caps().points() - 1), Activity.LEVELS - POOLED);
     }
 
     public static List<byte[]> keys(Parameters parameters) {
@@ -59,8 +58,7 @@ public final class HeavyListening {
     /** Whether the levels show that it is not common. In the smallest audiences they show neither. */
     boolean isRuledOut(int minute) {
         return calibration.parameters().caps().selfSet()
-                && Math.max(0, heavy(minute)) + Interval.Z_95 * stddevOfMean(minute)
-                        < LEAST_SHARE * mean(0, minute);
+                && Math.max(0, heavy(minute)) + Interval.Z_95 * stddevOfMean(minute) < LEAST_SHARE * mean(0, minute);
     }
 
     /** Everyone who has played so far; empty where that is not counted, or lost in the noise. From version 3 on. */

@@ -30,14 +30,16 @@ record KeyCapLosses(double fullCount, double shareOfEvents, double shareOfFew) {
     Scaling widen(Scaling scaling, double before, double now, double refusedInGroup) {
         double from = fullness(before);
         double to = fullness(now);
-        // Listeners differ. If their plays are geometric, a key of fullness f has about 1 / (1 - f²) for each counted one.
+        // Listeners differ. If their plays are geometric, a key of fullness f has about 1 / (1 - f²) for each counted
+        // one.
         double repeats = (1 + from * to) / ((1 - square(from)) * (1 - square(to))) - 1;
         double most = refusedInGroup / Math.max(1, Math.abs(now - before));
         double shareOfRefused = Math.min(1, shareOfEvents * (1 + 1 / Math.max(Double.MIN_NORMAL, scaling.ratio())));
         // A key that is nearly full has lost events of its own.
         double elsewhere = 1 - square(square(to));
         return scaling.reaching(Math.min(most, scaling.ratio() + scaling.up() + repeats))
-                .doubting(elsewhere * shareOfRefused).saturatedIf(elsewhere * Math.max(shareOfEvents, shareOfFew) > MOST_UNPLACED);
+                .doubting(elsewhere * shareOfRefused)
+                .saturatedIf(elsewhere * Math.max(shareOfEvents, shareOfFew) > MOST_UNPLACED);
     }
 
     private double fullness(double count) {

@@ -40,7 +40,9 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
 
     /** From version 3 on, values below zero are read as their mirror image, so that noise's timings cancel in a sum. */
     Timing of(@Nullable Long halfway, double counted, RuleVersions versions) {
-        return versions.withholdsGuesses() && halfway != null && counted < 0 ? of(-halfway, -counted) : of(halfway, counted);
+        return versions.withholdsGuesses() && halfway != null && counted < 0
+                ? of(-halfway, -counted)
+                : of(halfway, counted);
     }
 
     private Timing of(@Nullable Long halfway, double counted) {

@@ -25,7 +25,7 @@ record Scaling(double ratio, double down, double up, double ceiling, double late
                         Math.min(own, Math.hypot(down, timing.early() * own)),
                         up,
                         Math.max(own, ceiling),
-Math.max(0, latestRatio - own),
+                        Math.max(0, latestRatio - own),
                         run,
                         saturated)
                 .reaching(late);

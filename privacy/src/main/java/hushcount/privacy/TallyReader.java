@@ -69,7 +69,9 @@ final class TallyReader {
         /** The highest ratio that the noise leaves open. Infinite if the counted events may be mere noise. */
         double highestRatio(double deviations) {
             long surelyCounted = Math.round((double) counted - deviations * Math.sqrt(noise));
-            return surelyCounted < 0 ? Double.POSITIVE_INFINITY : mostCapped(deviations) / (double) Math.max(1, surelyCounted);
+            return surelyCounted < 0
+                    ? Double.POSITIVE_INFINITY
+                    : mostCapped(deviations) / (double) Math.max(1, surelyCounted);
         }
 
         double mostCapped(double deviations) {

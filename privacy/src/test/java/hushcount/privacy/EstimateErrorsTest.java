@@ -159,7 +159,8 @@ class EstimateErrorsTest {
             Track steady = day.playedOnly(0, 24, 0.002);
             List<Track> unplayed = day.unplayed(500);
             return minutes()
-                    .filter(minute -> minute % 5 == 0 && !steady.at(minute).estimate().withheld())
+                    .filter(minute ->
+                            minute % 5 == 0 && !steady.at(minute).estimate().withheld())
                     .mapToObj(minute -> withUnplayed(steady.at(minute), unplayed, minute));
         });
         assertHold("a sum", sums);
@@ -172,7 +173,8 @@ class EstimateErrorsTest {
         List<Estimate> unplayed =
                 day.unplayed(100).stream().map(key -> key.at(LAST).estimate()).toList();
         assertThat(unplayed).noneMatch(Estimate::withheld);
-        assertThat(unplayed.stream().flatMap(one -> unplayed.stream().map(one::plus))).noneMatch(Estimate::withheld);
+        assertThat(unplayed.stream().flatMap(one -> unplayed.stream().map(one::plus)))
+                .noneMatch(Estimate::withheld);
     }
 
     @ParameterizedTest
@@ -194,7 +196,9 @@ class EstimateErrorsTest {
                 days(draw -> new SimulatedDay(calibration, events, listeners, SAMPLE, draw, 0, 0, share));
         List<Reading> totals = read(days, day -> totals(day.looped()));
         assertHold("the hit", totals);
-        assertHold("the hit at the day's end", read(days, day -> Stream.of(day.looped().at(LAST))));
+        assertHold(
+                "the hit at the day's end",
+                read(days, day -> Stream.of(day.looped().at(LAST))));
         assertHold("its hours", read(days, day -> hours(day.looped())));
         assertHold("its change since 00:20", read(days, day -> changes(day.looped(), 20)));
         if (mostlyShown) {

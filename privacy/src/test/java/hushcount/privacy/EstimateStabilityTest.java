@@ -63,7 +63,9 @@ class EstimateStabilityTest {
     @KnownBug(ids = "T3", shownBy = "a large key's worst swing")
     void aLargeKeysEstimateSwingsLessThanItsUnscaledCount() {
         assertThat(Stream.of(simulate(300_000, 0), simulate(300_000, 0.2), simulate(2_000_000, 0.2))
-                        .mapToDouble(outcome -> outcome.ofEstimate.worstSwing / outcome.ofCount.worstSwing).max().orElseThrow())
+                        .mapToDouble(outcome -> outcome.ofEstimate.worstSwing / outcome.ofCount.worstSwing)
+                        .max()
+                        .orElseThrow())
                 .as("a large key's worst swing")
                 .isLessThan(1);
     }

@@ -149,10 +149,18 @@ class EstimatorTest {
 
     @ParameterizedTest
     @CsvSource({
-        "2, 2016, 4000, true", "2, 2016, 15000, true", "2, 92, 4000, false", "2, 92, 10000, false",
-        "3, 2016, 4000, true", "3, 2016, 15000, true", "3, 92, 90000, false"})
-    void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(int version, int events, int listeners, boolean flagged) {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), events, listeners);
+        "2, 2016, 4000, true",
+        "2, 2016, 15000, true",
+        "2, 92, 4000, false",
+        "2, 92, 10000, false",
+        "3, 2016, 4000, true",
+        "3, 2016, 15000, true",
+        "3, 92, 90000, false"
+    })
+    void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(
+            int version, int events, int listeners, boolean flagged) {
+        SimulatedDay day =
+                new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), events, listeners);
         Estimate total = day.total(MINUTES - 1);
         assertThat((flagged ? 2 * total.value() : total.high()) < day.raw(MINUTES - 1))
                 .isEqualTo(flagged);
@@ -202,14 +210,16 @@ class EstimatorTest {
         int index = Tallies.indexOf(Tallies.ALL_COUNTED, 0);
         Estimator.Published tallies =
                 (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
-        Estimator estimator = new Estimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, tallies, (_, _) -> 0);
+        Estimator estimator =
+                new Estimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, tallies, (_, _) -> 0);
         assertThat(estimator.total(MINUTE, steady(100), 100).unbounded()).isEqualTo(flagged);
     }
 
     @ParameterizedTest
     @CsvSource({"2, 8000", "3, 15000"})
     void theUpperEndDoesNotAllowForHeavyListeningThatIsRuledOut(int version, int listeners) {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), 92, listeners);
+        SimulatedDay day =
+                new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), 92, listeners);
         assertThat(day.total(MINUTES - 1).high()).isBetween(day.raw(MINUTES - 1), 3 * day.raw(MINUTES - 1));
     }
 

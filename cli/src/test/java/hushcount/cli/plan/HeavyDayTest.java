@@ -36,12 +36,17 @@ class HeavyDayTest {
     }
 
     private static Forecast whole(Shape shape, double epsilon) {
-        return Forecast.of(Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, List.of(Parameters.DEFAULT.withEpsilon(epsilon)), 1)
+        return Forecast.of(
+                        Audience.generated(shape, Integer.MAX_VALUE).sample(),
+                        1,
+                        List.of(Parameters.DEFAULT.withEpsilon(epsilon)),
+                        1)
                 .getFirst();
     }
 
     private static Outlook project(Shape shape, double epsilon) {
-        return Projection.of(Audience.generated(shape, 1_000_000), List.of(Parameters.DEFAULT.withEpsilon(epsilon))).getFirst();
+        return Projection.of(Audience.generated(shape, 1_000_000), List.of(Parameters.DEFAULT.withEpsilon(epsilon)))
+                .getFirst();
     }
 
     private static void assertWithinRanges(Forecast whole, Outlook projected) {

@@ -100,8 +100,9 @@ final class Movers {
                         .toList(),
                 movers.stream()
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
-                                .thenComparingLong(
-                                        mover -> mover.movement == null || mover.movement.withheld() ? 1 : -Math.abs(mover.movement.size())))
+                                .thenComparingLong(mover -> mover.movement == null || mover.movement.withheld()
+                                        ? 1
+                                        : -Math.abs(mover.movement.size())))
                         .map(mover -> cells(mover, mover.pValue <= cut)),
                 readings.layout().counted());
     }

@@ -45,7 +45,10 @@ final class PackedFigures {
     }
 
     private static int flagsOf(Estimate estimate) {
-        return ESTIMATED | (estimate.unbounded() ? UNBOUNDED : 0) | (estimate.holdsGuess() ? HOLDS_GUESS : 0) | (estimate.withholdsGuess() ? WITHHOLDS_GUESS : 0);
+        return ESTIMATED
+                | (estimate.unbounded() ? UNBOUNDED : 0)
+                | (estimate.holdsGuess() ? HOLDS_GUESS : 0)
+                | (estimate.withholdsGuess() ? WITHHOLDS_GUESS : 0);
     }
 
     @Nullable
@@ -70,7 +73,7 @@ final class PackedFigures {
                                 packed.getDouble(),
                                 packed.getDouble(),
                                 (flags & UNBOUNDED) != 0,
-(flags & HOLDS_GUESS) != 0,
+                                (flags & HOLDS_GUESS) != 0,
                                 (flags & WITHHOLDS_GUESS) != 0));
     }
 }

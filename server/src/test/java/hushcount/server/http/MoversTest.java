@@ -71,7 +71,11 @@ class MoversTest extends WithStagedNode {
         restart(Parameters.DEFAULT, true);
         node.counters.play(100, 0, "1", "US");
         String question = "{'since':'60m','keys':[{'track':'1','region':'US'}]}";
-        assertThat(node.ask("/v1/movers", question).json().at("/rows/0/saturated").toString()).isEqualTo("false");
+        assertThat(node.ask("/v1/movers", question)
+                        .json()
+                        .at("/rows/0/saturated")
+                        .toString())
+                .isEqualTo("false");
 
         node.counters.play(0, Tallies.ALL_COUNTED);
         node.counters.play(0, Tallies.GROUP_COUNTED, "US");

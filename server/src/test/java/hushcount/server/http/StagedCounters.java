@@ -94,7 +94,8 @@ final class StagedCounters implements CounterReader {
 
     private static boolean isCountedTally(byte[] key) {
         return IntStream.range(0, Parameters.MAX_KEYS)
-                .anyMatch(owner -> KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.ALL_COUNTED, owner) || KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.GROUP_COUNTED, owner));
+                .anyMatch(owner -> KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.ALL_COUNTED, owner)
+                        || KeyCodec.keyIndex(key, 0) == Tallies.indexOf(Tallies.GROUP_COUNTED, owner));
     }
 
     @Override
