@@ -281,6 +281,7 @@ class WithholdingIT {
         drill.run("status").failsWith("declare-controller-lost");
         drill.await("the reason in the log", () -> Drill.hasLogged(drill.node("n2"), "too few copies are intact"));
         assertThat(drill.latest()).isEmpty();
+        drill.assertUnchanged();
 
         drill.restart(
                 List.of(drill.node("n2")),

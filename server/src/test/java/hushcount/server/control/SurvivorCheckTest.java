@@ -87,6 +87,27 @@ class SurvivorCheckTest {
         assertThatThrownBy(() -> examine(shorter)).hasMessageContaining("lacks part");
     }
 
+    @Test
+    void aSurvivorMustBeUpWithACopy() {
+        String outsider = cluster.state.topology().roster().nodes().stream()
+                .map(node -> node.id())
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        cluster.down.add(shorter);
+        cluster.waitUntilGone();
+        assertIsRefused(outsider);
+        assertIsRefused(dead);
+
+        cluster.order(new AdminRequest.DeclareLost(shard().id(), fuller));
+        assertIsRefused(dead);
+    }
+
+    private void assertIsRefused(String survivor) {
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.DeclareLost(shard().id(), survivor)))
+                .hasMessageContaining(survivor + " is not up with a copy");
+    }
+
     private void assertOnlyTheFullerPasses() {
         assertThatThrownBy(() -> examine(shorter)).hasMessageContaining(fuller + " holds more");
         assertThat(examine(fuller)).isEmpty();
