@@ -14,7 +14,7 @@ record Ordeal(Defect defect, Beside beside) {
         NOTHING,
         MIDNIGHT,
         MOVE,
-        /** After a release, by when every group has met the defect. */
+        /** At a random moment, and again after a release, by when every group has met the defect. */
         RESTART,
         /** The defect begins while the other node is down. */
         RESTART_UNDER_WAY
@@ -55,12 +55,13 @@ record Ordeal(Defect defect, Beside beside) {
         if (beside == Beside.RESTART_UNDER_WAY) {
             world.sleep(Duration.ofSeconds(3));
             restarting.start();
+        } else if (beside == Beside.RESTART) {
+            world.sleepUpTo(LENGTH);
+            restart(world, restarting);
         }
         awaitService(stage);
         if (beside == Beside.RESTART) {
-            world.note("RESTART of " + restarting.id());
-            restarting.stop();
-            restarting.start();
+            restart(world, restarting);
         }
         world.sleep(LENGTH);
         awaitService(stage);
@@ -68,6 +69,12 @@ record Ordeal(Defect defect, Beside beside) {
         Defect.end(world, victim);
         cluster.settle();
         over.complete(null);
+    }
+
+    private static void restart(World world, SimulatedNode node) throws InterruptedException {
+        world.note("RESTART of " + node.id());
+        node.stop();
+        node.start();
     }
 
     private static void awaitService(Stage stage) throws InterruptedException {
