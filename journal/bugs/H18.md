@@ -20,6 +20,9 @@
 **Traced again** twice, with two nodes to a core and 1.2 million events a second for two minutes, more than they could take. There were 6 and 0 offers of the lead, nearly all in the nodes' first half minute,
 no member was left out, and no leader was lost. Leaders were lost 2 and 9 times while all nodes started again after a power cut, on a machine that others kept busy too.
 
+**Moves for memory.** Four nodes of 1,400 MiB were filled under load, and two more were added. Events got `retry` for about 45 s while three or four nodes were full, as is documented.
+Four ledger copies then moved within two minutes. `status` showed a shard without a leader twice, for one poll of 2 s each, no member was left out, and releases went on.
+
 **Still open.** Nodes that are starved for a second elect anew. Time-outs that grow after a false alarm would end that, but would also slow the next real failover, and were not tried.
 The stalls of 100 s were shards without a leader while all their nodes were up. That fits a load at the lowest priority, which [H20](H20.md) has mended, but they were not brought about.
 
