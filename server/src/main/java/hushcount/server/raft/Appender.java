@@ -280,8 +280,7 @@ final class Appender extends LogAppenderBase {
      * add such a node again, and then refuse every change for the rest of the term.
      */
     private boolean hasLeft() {
-        return !isNewcomer()
-                && !Membership.logged(getServer().getRaftConf()).all().contains(node);
+        return !isNewcomer() && getServer().getRaftConf().getPeer(getFollowerId()) == null;
     }
 
     private boolean isNewcomer() {
