@@ -1,8 +1,8 @@
 package hushcount.server.raft;
 
+import hushcount.server.peer.Peers;
 import java.nio.file.Path;
 import java.util.List;
-import hushcount.server.peer.Peers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
