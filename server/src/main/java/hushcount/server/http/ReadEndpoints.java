@@ -133,17 +133,17 @@ final class ReadEndpoints {
     private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Timeline timeline = timeline(query);
+        Timeline timeline = timeline(exchange, query);
         send(exchange, lookUps(exchange, catalogues.current()).series(timeline, query.fields()), format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per"));
-        send(exchange, lookUps(exchange, body).series(timeline(new Query(body.options())), body), format);
+        send(exchange, lookUps(exchange, body).series(timeline(exchange, new Query(body.options())), body), format);
     }
 
-    private Timeline timeline(Query query) {
+    private Timeline timeline(Exchange exchange, Query query) {
         Cadence per = query.cadence("per");
         Integer step = query.minutes("step");
         if (per != null && step != null) {
@@ -159,9 +159,10 @@ final class ReadEndpoints {
         int last = to != null ? to : Math.max(releases.latest().minute(), Objects.requireNonNullElse(from, 0));
         int first = from != null ? from : Minutes.firstOf(Minutes.day(last));
         View view = releases.viewFor(last);
+        ReadRoom room = new ReadRoom(exchange);
         return per != null
-                ? Timeline.per(view, first, last, per)
-                : Timeline.stepping(view, first, last, Objects.requireNonNullElse(step, 1));
+                ? Timeline.per(view, first, last, per, room)
+                : Timeline.stepping(view, first, last, Objects.requireNonNullElse(step, 1), room);
     }
 
     /** For a request whose other options are in its body. */

@@ -12,11 +12,14 @@ public final class Timeline {
     private static final int MOST_POINTS = 50_000;
     private static final int MOST_DAYS = 400;
 
+    /** A stop with its period, and what a read makes for it before it knows how much more it needs. */
+    private static final int BYTES_PER_POINT = 340;
+
     private final List<Stop> stops;
 
     /** The published minutes among {@code from}, {@code from + step} and so on up to {@code to}. */
-    public static Timeline stepping(View view, int from, int to, int step) {
-        checkRange(view, from, to, step);
+    public static Timeline stepping(View view, int from, int to, int step, Room room) {
+        makeRoom(view, from, to, step, room);
         List<Stop> stops = new ArrayList<>();
         for (int point = 0; point <= (to - from) / step; point++) {
             int minute = from + point * step;
@@ -30,8 +33,8 @@ public final class Timeline {
     }
 
     /** The end of each period from the one that holds {@code from}. The last ends at {@code to} or the newest release. */
-    public static Timeline per(View view, int from, int to, Cadence cadence) {
-        checkRange(view, from, to, cadence.leastMinutes());
+    public static Timeline per(View view, int from, int to, Cadence cadence, Room room) {
+        makeRoom(view, from, to, cadence.leastMinutes(), room);
         List<Stop> stops = new ArrayList<>();
         for (int start = cadence.startOf(from); start <= to; start = cadence.after(start)) {
             int length = cadence.after(start) - start;
@@ -51,6 +54,11 @@ public final class Timeline {
                             : "No minute of that range is published.");
         }
         this.stops = stops;
+    }
+
+    private static void makeRoom(View view, int from, int to, int step, Room room) {
+        checkRange(view, from, to, step);
+        room.reserve(((to - from) / step + 1L) * BYTES_PER_POINT);
     }
 
     private static void checkRange(View view, int from, int to, int step) {
