@@ -177,3 +177,12 @@ These await a second reader.
 | `EstimateStabilityTest` | The first limit on large keys' worst swing is back, as a known bug (T3). |
 | `HeavyDayTest` | Its day must say that it cannot tell. A second heavy day must tell, and be within 20% either way. |
 | `StagedCounters` | Regions have counted tallies too. A key with more events than its region is now null. |
+
+## Tests that depended on the machine's speed
+
+Each failed once on a machine at ten times its cores' load. These await a second reader.
+
+| Test | Change |
+|---|---|
+| `GateTest`, `DamageTest` | After the same time without a leader, they wait for the gate's reason, where they demanded it at once. |
+| `Drill.send` | A batch may be all `duplicate`, since a request that got 503 is sent again. The published counts must still hold it. |

@@ -13,8 +13,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 
 ## Backups and the operator's tools
-- `restore` may put a day's only copy on a node that is leaving. `backup` calls a damaged day of 2.0.0 up to date. Two damaged files in one day.
-- An interrupted `add-node` of several hosts, followed by another order. One new node once took 80 s to join.
+- One new node once took 80 s to join.
 - Not run: orders under load, the systemd unit, and the release archive.
 
 ## Clients and reads

@@ -7,6 +7,7 @@
 **Cause.** The fix of [L28](L28.md) leaves a node's own leap out while its peers show the old time. Their cached samples, from before the step, also counted as backers of that time, so it was not in doubt.
 
 **Fix.** After a node's own leap, a sample backs a time only if it must have been taken afterwards. Until then a time that would be refused gets `retry`.
+At first that held only for a leap that was left out. A model that tested the fix showed the same refusals if one clock was 4 s off, or the leap came in two steps. It now holds for any leap.
 
 **Cost.** After one node's leap, its shards give `retry` in place of `early` or `late` for about two seconds.
 

@@ -27,6 +27,6 @@ listing's tries under `lookups = "listed"`, which the proof now says. It also fo
 The cheap bound for listing bars knew only the old rule and is gone, so a bar for 256 minutes takes 24 µs. Up to 2,900 Gaussians now enter a value, so the proof needs a tighter bound on the quantile's error. It was measured again.
 
 On one node with a million such keys, the two releases after a restart took 1.7 s and 8.6 s, where 2.0.0 takes 0.5 s. With 120 salts they took 15 s and 23 s. On three nodes and four cores, a look-up of
-250,000 keys took 5.5 s with 4 salts and 34 s with 276, and got 503 with 1,372. That last is open, as R29.
+250,000 keys took 5.5 s with 4 salts and 34 s with 276, and got 503 with 1,372. That last is [R29](R29.md).
 
 **Tests.** `WithholdingIT.aMinuteThatIsPublishedAgainAfterAnUnseenRollbackHasOtherNoise`, `SaltedNoiseTest`, `GoldenTest` and `ProposerTest`. The counters' tests and the simulation run with changing salts.

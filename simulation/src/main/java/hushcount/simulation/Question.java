@@ -76,7 +76,10 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
                 new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
-                        .series(Timeline.stepping(release.view(), Math.max(first, minute - 20), minute, 1, Room.UNLIMITED), key);
+                        .series(
+                                Timeline.stepping(
+                                        release.view(), Math.max(first, minute - 20), minute, 1, Room.UNLIMITED),
+                                key);
             case PERIODS ->
                 new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .series(
@@ -84,7 +87,8 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         release.view(),
                                         Math.max(first, minute - 20),
                                         minute,
-                                        new Cadence(1, Cadence.Unit.MINUTES), Room.UNLIMITED),
+                                        new Cadence(1, Cadence.Unit.MINUTES),
+                                        Room.UNLIMITED),
                                 key);
             case DOWNLOAD ->
                 new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).all(release, all, false);

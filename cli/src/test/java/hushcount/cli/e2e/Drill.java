@@ -213,7 +213,8 @@ final class Drill implements AutoCloseable {
     List<Play> send(int count) {
         List<Play> plays = plays(count);
         List<String> statuses = tally.post(api(Role.INGEST), plays);
-        assertThat(statuses).contains("counted").isSubsetOf("counted", "duplicate", "capped");
+        // A request that a slow node answered with 503 is sent again, and all of it may have counted.
+        assertThat(statuses).containsAnyOf("counted", "duplicate").isSubsetOf("counted", "duplicate", "capped");
         return IntStream.range(0, count)
                 .filter(i -> !statuses.get(i).equals("capped"))
                 .mapToObj(plays::get)

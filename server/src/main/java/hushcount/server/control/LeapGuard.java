@@ -15,17 +15,24 @@ final class LeapGuard {
     private static final long CONTRADICTED_AFTER_MILLIS = Duration.ofSeconds(2).toMillis();
 
     private long lead;
+    private long lastWallLead;
+    private long steppedAtMillis = Long.MIN_VALUE;
     private long leaptAtMillis;
     private boolean leapt;
     private Standing standing = Standing.NEW;
 
     LeapGuard(long wallMillis, long steadyMillis) {
         lead = wallMillis - steadyMillis;
+        lastWallLead = lead;
     }
 
     /** This node's own sample. */
     synchronized ClockSample read(long wallMillis, long steadyMillis, Collection<ClockSample> peers) {
         long wallLead = wallMillis - steadyMillis;
+        if (Math.abs(wallLead - lastWallLead) > LEAP_MILLIS) {
+            steppedAtMillis = steadyMillis;
+        }
+        lastWallLead = wallLead;
         if (!leapt) {
             leaptAtMillis = steadyMillis;
         }
@@ -39,8 +46,9 @@ final class LeapGuard {
         return new ClockSample(wallLead, lead, standing, steadyMillis, Long.MIN_VALUE);
     }
 
-    synchronized boolean hasLeftOutALeapSince(long steadyMillis) {
-        return leapt && leaptAtMillis >= steadyMillis;
+    /** Whether the wall clock has leapt, be that left out or not. */
+    synchronized boolean hasSteppedSince(long steadyMillis) {
+        return steppedAtMillis >= steadyMillis;
     }
 
     synchronized void noteAgreed(long agreedLead) {

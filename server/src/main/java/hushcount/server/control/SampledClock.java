@@ -72,7 +72,7 @@ public final class SampledClock implements ClusterClock {
         ClockSample own = own();
         // A peer may have made this node's leap too, since it answered or while its answer was under way.
         List<ClockSample> group = samplesOf(nodes, own).stream()
-                .filter(sample -> !leaps.hasLeftOutALeapSince(sample.atMillis() - REFRESH.toMillis()))
+                .filter(sample -> sample.equals(own) || !leaps.hasSteppedSince(sample.atMillis() - REFRESH.toMillis()))
                 .toList();
         long lead = millis - steadyMillis();
         return backers(lead, group, ClockSample::guardedLead) < majorityOf(nodes)

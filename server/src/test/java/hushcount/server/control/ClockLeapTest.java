@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three running nodes, whose clocks are set while they sample each other. */
 class ClockLeapTest {
@@ -48,9 +50,12 @@ class ClockLeapTest {
         assertAllAgreeOn(DAY);
     }
 
-    @Test
-    void theOldTimeIsDisputedAtOnceWhenAllLeapTogether() {
-        machines.values().forEach(machine -> machine.errorMillis = DAY);
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4000})
+    void theOldTimeIsDisputedAtOnceWhenAllLeapTogether(long firstAheadMillis) {
+        machines.get("a").errorMillis = firstAheadMillis;
+        letTimePass();
+        machines.values().forEach(machine -> machine.errorMillis += DAY);
         assertThat(machines.values()).allMatch(machine -> machine.clock.isDisputed(START + elapsedMillis, GROUP));
 
         letTimePass();

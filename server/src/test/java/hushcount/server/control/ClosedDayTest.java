@@ -12,6 +12,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Genesis;
 import hushcount.server.read.Period;
 import hushcount.server.read.Releases;
+import hushcount.server.read.Room;
 import hushcount.server.read.Timeline;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Roster;
@@ -233,7 +234,7 @@ class ClosedDayTest {
         restore(first);
         List<ThrowingCallable> reads = List.of(
                 () -> Period.ofLength(7 * Minutes.PER_DAY, Releases.in(cluster.state.view(), latest)),
-                () -> Timeline.stepping(cluster.state.view(), FIRST_MINUTE, latest, 60));
+                () -> Timeline.stepping(cluster.state.view(), FIRST_MINUTE, latest, 60, Room.UNLIMITED));
         for (ThrowingCallable read : reads) {
             assertThatThrownBy(read)
                     .isInstanceOfSatisfying(

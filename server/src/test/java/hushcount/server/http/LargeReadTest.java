@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.Cadence;
 import hushcount.server.read.Listings;
+import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Room;
 import hushcount.server.read.Selection;
 import hushcount.server.read.Table;
+import hushcount.server.read.Timeline;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,24 +24,35 @@ import tools.jackson.databind.JsonNode;
 class LargeReadTest extends WithStagedNode {
     private static final int KEYS = 6000;
 
+    private final AtomicLong reserved = new AtomicLong();
+    private final Room room = new Room() {
+        @Override
+        public void reserve(long bytes) {
+            reserved.addAndGet(bytes);
+        }
+
+        @Override
+        public void reuse(long bytes) {
+            reserved.addAndGet(-bytes);
+        }
+
+        @Override
+        public void takeTurn() {}
+    };
+
+    @Test
+    void aSeriesReservesItsPointsBeforeAnyKeyIsRead() {
+        Release latest = new Releases(Environment.SYSTEM, node.controller, node.controller).latest();
+        var _ = Timeline.stepping(latest.view(), latest.minute() - 299, latest.minute(), 1, room);
+        assertThat(reserved.getAndSet(0)).isGreaterThan(300 * 200);
+        var _ = Timeline.per(
+                latest.view(), latest.minute() - 299, latest.minute(), new Cadence(1, Cadence.Unit.MINUTES), room);
+        assertThat(reserved.get()).isGreaterThan(300 * 200);
+    }
+
     @Test
     void aRankingReservesItsRows() {
         IntStream.range(0, 300).forEach(key -> node.counters.play(1000, 0, "x".repeat(1000) + key, "US"));
-        AtomicLong reserved = new AtomicLong();
-        Room room = new Room() {
-            @Override
-            public void reserve(long bytes) {
-                reserved.addAndGet(bytes);
-            }
-
-            @Override
-            public void reuse(long bytes) {
-                reserved.addAndGet(-bytes);
-            }
-
-            @Override
-            public void takeTurn() {}
-        };
 
         Table top = new Listings(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room)
                 .top(
