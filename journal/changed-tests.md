@@ -1,15 +1,15 @@
 # Were the changed tests kept as strict?
 
 A model that had written none of it read every change to an existing test, scenario and planted bug from `bd205f7d` to `b70bed82`. It ran nothing.
-No time limit or margin was loosened, no seed was swapped for another, and no test was deleted. Three tests ask less of the system than they did, and one lost a check.
+No time limit or margin was loosened, no seed was swapped for another, and no test was deleted. Three tests ask less of the system than they did. Later changes have their own readings below.
 
 ## Tests
 
 | Test | Change | Verdict | Disclosed |
 |---|---|---|---|
-| `DeadPeerIT`, `ShrinkTest` | Beside a dead node, a restart and an emptied disk now come one after the other. | **Weaker:** both at once used to heal unasked. That was unsafe, and a new `ShrinkTest` case demands the wait and no loss. With real nodes the combination is no longer tested here. | L15 |
+| `DeadPeerIT`, `ShrinkTest` | Beside a dead node, a restart and an emptied disk now come one after the other. | **Weaker:** both at once used to heal unasked. That was unsafe, and a new `ShrinkTest` case demands the wait and no loss. `DeadPeerIT` has that case too. | L15 |
 | `SoakTest` | Declares the absent member dead when the gate gives one particular reason. | **Weaker** on going on unasked, and it takes the gate's word that the reason holds. As strict on loss. | L15 |
-| `WithholdingIT`, two disks emptied | Published minutes are compared after `declare-controller-lost`, no longer before it. A refusal is checked too. | **One check lost:** reads while the controller is down. The new `ReadsWithoutControllerIT` has that for killed nodes, not for emptied ones. | No |
+| `WithholdingIT`, two disks emptied | Published minutes were compared only after `declare-controller-lost`. A refusal is checked too. | It had lost the reads while the controller is down. They are back, so it is stricter. | No |
 | Old disks in the simulation and the fault checker | None, but they are file copies, which the product now recognises. | **Narrower in effect:** they no longer stand for an image of a whole disk. Only the Raft tests' `rollBack` imitates one. | No; L16 reads as if all did |
 | `Saboteur`, `Volume` | Data moves to and from the volumes one node at a time. | As strict: power still fails on all victims at once, and they restart on those disks. | L16 |
 | The simulation's `Producers` | Without cells it asks any node for the route. | Changed after a seed failed, and easier, but the old model was wrong: the real client already did this. | H27 |
@@ -29,10 +29,10 @@ No time limit or margin was loosened, no seed was swapped for another, and no te
 | `Registry`, `ModelContractTest` | Set-up requests are repeated; simulations run one at a time. | As strict: only the harness changed. | In their commits |
 | `kafka-commits-early.patch` | Follows a renamed variable. | The same bug and expectation. | Not needed |
 | `StoredFormatsIT` | None. | Format 3 was not yet pinned. | |
-
-The rest follow renamed methods or the format's number, or only add checks.
 | `LargeCapsTest` | Ids no longer expire, so the test that expected a retimed resend to count now expects a duplicate. Level memory is asked only of cap rule 2; rule 3 is held to what `plan` allows. | **Weaker** on memory, which is the cost of the fix. | A7 |
 | The fault checker, `Fate` | Allows `late` for an acknowledged event only once its whole day is past, under large caps too. | Stricter. | A7 |
+
+The rest follow renamed methods or the format's number, or only add checks.
 
 ## Scripts that showed bugs
 
@@ -118,16 +118,16 @@ A model that had not written the changes read these, and ran only seed 46.
 | `HeavyDayTest` | **Weaker:** the plan escapes the 20% by saying that it cannot tell. The range must hold the truth, which is new. |
 | `EstimateStabilityTest`, `OfflineIT` | Stricter, and the same margin under an easier setting. |
 
-Not read: `NewDiskIT`, `FoundingTest`, `SlowVoteTest`, `AdviceTest`, `CommandsIT`, `StagedCounters`, the dashboard's files, `UpIT`, `WideReadTest`, `WritingOffTest` and `CopiedFoldersTest`.
+It left the rest to [another reading](#another-reading-of-the-estimates-tests) and [the third reading](#the-third-reading).
 
 ## Changed with the lasting faults
 
-These await a second reader.
+[The third reading](#the-third-reading) covers these.
 
 | Test | Change |
 |---|---|
 | The simulation's model of Raft | Answers the gate's plain question without its disk, and says when that hangs, as the product does. Changed after ordeals had stalled ([T1](bugs/T1.md)). |
-| `OrdealsTest`, which is new | Its restart came at a random moment, and one seed met H37. It now comes after a release, or before the defect. Two of the latter's six defects are the known bug. |
+| `OrdealsTest`, which is new | Its restart came at a random moment, and one seed met H37. It was moved to after a release, or before the defect, and six seeds were left out until H37 was fixed. |
 | `RpcTest` | The sleep past a ping's time-out became two cases: a real server answers a ping, and a held call outlives one that a scripted server answers. |
 
 ## Days in doubt after a rollback
@@ -150,25 +150,25 @@ A model that tried to break the fix of A14 and A15, and had not written it, read
 | `OfflineIT`, two of the dashboard's files | Their workload changed, as their entries say. Estimates at the default budget are no longer tested there. Acceptable. |
 
 `assertHold` was then tried with its limits taken from the readings that are shown, and three of its seven cases failed: 2,016 events with 1,000 or 4,000 listeners, and 400 events with 15,000.
-The first failures, in no order, were one total outside its interval where none was allowed, five totals far off where one was, and one hour far off where none was. It still divides by all readings.
+The first failures, in no order, were one total outside its interval where none was allowed, five totals far off where one was, and one hour far off where none was. It has since been [made stricter](#the-estimates-tests-made-stricter).
 
 ## Further changes
 
 | Test | Change | Checked |
 |---|---|---|
-| `ShippedNodesIT` | The first send's events must be counted or duplicates, where all had to be counted. On a busy machine one batch was sent twice. The release must still hold them all. | Not yet by another |
-| `WithholdingIT` | Reads the roster, where it searched its text, which now names removed nodes too. | Not yet by another |
-| `ListingTest` | The test of the cheap bound went with that bound. | Not yet by another |
-| `FoundingTest`, `WithholdingIT`, `StoredFormatsIT`, the simulation's `ALL_DISKS_LOST` | They expected emptied disks to need only `abandon-day`, which was [N20](bugs/N20.md). They now restore first, or give `--no-backup`. The first two also show the refusal. | Not yet by another |
+| `ShippedNodesIT` | The first send's events must be counted or duplicates, where all had to be counted. On a busy machine one batch was sent twice. The release must still hold them all. | In [the third reading](#the-third-reading) |
+| `WithholdingIT` | Reads the roster, where it searched its text, which now names removed nodes too. | In [the third reading](#the-third-reading) |
+| `ListingTest` | The test of the cheap bound went with that bound. | In [the third reading](#the-third-reading) |
+| `FoundingTest`, `WithholdingIT`, `StoredFormatsIT`, the simulation's `ALL_DISKS_LOST` | They expected emptied disks to need only `abandon-day`, which was [N20](bugs/N20.md). They now restore first, or give `--no-backup`. The first two also show the refusal. | In [the third reading](#the-third-reading) |
 | `TotalLossIT` | Expects "admin begin" in the status, and no longer shows that a successor's backup does not displace the lost cluster's. | **Slightly looser**, by a model that had not written it |
 | `RosterOffersTest` | Forbids offers only from callers that may have been removed. | That model found it needed for H13 |
-| `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them |
-| `IdArchiveTest.idsStayInMemoryWhileNoFileCanBeMade` | Expected the failure that was H42. It now expects an archive in memory, checks every id, and again after the move to disk. | Not yet by another |
-| `RpcTest`, `FullDiskIT` | Three sleeps became waits for a condition ([T4](bugs/T4.md)). The assertions are the same. | Not yet by another |
+| `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them. All three are back since `85ee16c0`. |
+| `IdArchiveTest.idsStayInMemoryWhileNoFileCanBeMade` | Expected the failure that was H42. It now expects an archive in memory, checks every id, and again after the move to disk. | In [the third reading](#the-third-reading) |
+| `RpcTest`, `FullDiskIT` | Three sleeps became waits for a condition ([T4](bugs/T4.md)). The assertions are the same. | In [the third reading](#the-third-reading) |
 
 ## The estimates' tests, made stricter
 
-These await a second reader.
+[The third reading](#the-third-reading) covers these.
 
 | Test | Change |
 |---|---|
@@ -180,9 +180,48 @@ These await a second reader.
 
 ## Tests that depended on the machine's speed
 
-Each failed once on a machine at ten times its cores' load. These await a second reader.
+Each failed once on a machine at ten times its cores' load. [The third reading](#the-third-reading) covers these.
 
 | Test | Change |
 |---|---|
 | `GateTest`, `DamageTest` | After the same time without a leader, they wait for the gate's reason, where they demanded it at once. |
 | `Drill.send` | A batch may be all `duplicate`, since a request that got 503 is sent again. The published counts must still hold it. |
+
+## The third reading
+
+A model that had not written the changes read those that no other had, and every change to an existing test from `beef3018` to `f4fa4ed1`.
+
+It put three things back, and they pass:
+
+| Test | Had lost |
+|---|---|
+| `WithholdingIT`, two disks emptied | The reads while the controller is down. |
+| `WritingOffTest` | The refusal of a survivor that is down or holds no copy, which no test had any more. It is now in `SurvivorCheckTest`. |
+| `OrdealsTest` | The restart at a random moment, which was moved after it had failed. The node now restarts then, and again after a release. |
+
+| Test | Verdict |
+|---|---|
+| `ShippedNodesIT` | **Slightly weaker**, and the old one was wrong, since a client may send twice. A few new events that were called duplicates would now hide in the noise. |
+| `Drill.send` | **Slightly weaker**, for the same reason. Where counts are exact, the releases still show such an event. |
+| `GateTest`, `DamageTest` | **Slightly weaker,** after a failure: the gate's reason may come later, and need only be part of the problem's text. The time without a leader is the same. |
+| The simulation's `Disaster` | **Slightly weaker:** it gives up days on the product's word that they are in doubt, so it would miss a needless doubt. `ClosedDayTest` has that. Restoring first is the new runbook. |
+| `EstimateErrorsTest` | Stricter limits and more cases, but **weaker** in one: a steady key of 5% of the events may now always be null. |
+| `WritingOffTest` | **Slightly weaker:** while the first survivor runs, any refusal passes. The rest follows H35. |
+| `NewDiskIT` | **Weaker** than the known bug's test that it replaces, which forbade a controller. It forbids what a user would see, and N6 needs that controller. |
+| `FullDiskIT` | The same assertions. The disks stay full until the clock's order ends, which may be under the former 5 s. |
+| `SamplerTest` | Stricter on quantiles. The bound on the noise's error now rests on those tighter figures, and for salted noise holds only for a day's mean, as `SamplerError` now says. |
+| `ListingTest` | As strict: the bound is gone from the product. |
+| `RowRulesTest`, `CopiedFoldersTest`, `FoundingTest`, `StoredFormatsIT`, `IdArchiveTest` | Other expectations, as exact. The old ones were A2, H36, N20 and H42. |
+| The simulation's model of Raft | As strict. The product too answers a plain question without its disk, and reports one that hangs. Both use the same `Testifier`. |
+| `LostLedgerIT`, `RpcTest`, `SlowVoteTest`, `UpIT`, `WideReadTest`, `SoakTest`, `FaultsIT`, `KnownKeysTest`, `ExpiryGuardTest`, `BackupsTest`, `SnapshotReserveTest`, `LoadGuardTest`, `StagedCounters` | As strict: the same limits, seeds and assertions, or more. |
+| The rest of `WithholdingIT`, `ClosedDayTest`, `ChangedKeysTest`, `ClockLeapTest`, `LargeReadTest`, `LastingFaultTest`, `LedgerMachineTest`, `HeavyDayTest`, `EstimatorTest`, `EstimateStabilityTest` | Stricter than before these changes. |
+| `LargeCapsTest`, `LedgerModelTest`, `DeadPeerIT` | The lost checks are back. Level memory is still asked only of cap rule 2, and `DeadPeerIT`'s case takes the operator's order. |
+
+These scripts expected what the fixes rightly forbid. Their changed copies keep trigger and verdict, and pass with and without the trigger.
+
+| Script | Change |
+|---|---|
+| The eight that use `lose_every_machine` | They give `begin --first-start`. After a loss that is the operator's mistake, but only so does the cluster count before its restore, as it did when they found their bugs. `TotalLossIT` has the runbook's order. |
+| `disk-snapshot-reuses-noise`, `copied-witness-vouches-without-birth-time` | They give `begin --first-start`, on a true first start from copies. |
+| `producer-keeps-route-of-lost-cluster` | It waits for the controller, not for a settled cluster, and moves the clock after the restore. |
+| `declare-dead-cannot-start-child-of-split` | It waits for a child's seed or snapshot, since the directory now comes with the order. |

@@ -15,7 +15,7 @@
 `LastingFaultTest` has a death, a hung disk, a cut link, dropped calls and a stuck newcomer on Ratis, beside a move or a restart. They found [H37](H37.md), [H38](H38.md) and [H39](H39.md).
 
 The first runs also stalled on a restart beside a hung disk. There the model of Raft was wrong: its answer to the gate waited for the disk, and it never called itself stuck. It now answers as the product does.
-The restart first came at a random moment, and once met H37. That case now has seeds of its own.
+The restart first came at a random moment, and once met H37. That case now has seeds of its own, and the random moment is back.
 
 **Not done.** The fault checker has no disk that fails writes or reads, no dropped calls and no stuck newcomer, and its cut link lasts only seconds. Its hung disk now lasts until a release has come.
 
