@@ -7,7 +7,7 @@
 **Cause.** The day came from the machine's clock. And only a crash or an emptied disk left a trace.
 
 **Fix.** The day is that of the time which the node's group agrees on. The file `started`, which is off the data's disk, counts the node's starts, and a disk that knows fewer is named as a loss.
-A copy of the node's whole folder takes that file along, and is not seen.
+A copy of the node's whole folder takes that file along, and only peers can show it: see [A54](A54.md).
 
 **Cost.** Each answer to a producer reads the samples of three clocks.
 

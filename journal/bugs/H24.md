@@ -8,7 +8,7 @@
 
 **Fix.** At each heartbeat a node notes the time on which its group's clocks agree, and carries that on by its steady clock. HTTP, the stream and the ingest port all use it.
 
-**What is left.** A node uses its own clock until its peers have first answered.
+**What was left.** A node used its own clock until its peers had first answered: see [A53](A53.md).
 
 **Cost.** None.
 

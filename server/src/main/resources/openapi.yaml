@@ -69,7 +69,7 @@ paths:
         "200":
           description: The minute.
           headers:
-            Hushcount-Clock: {description: "The node's time, or a test cluster's clock.", schema: {$ref: "#/components/schemas/Time"}}
+            Hushcount-Clock: {description: "The time that most nodes' clocks show, or a test cluster's clock.", schema: {$ref: "#/components/schemas/Time"}}
           content:
             application/json:
               schema:

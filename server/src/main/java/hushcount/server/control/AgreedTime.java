@@ -1,23 +1,23 @@
 package hushcount.server.control;
 
 import hushcount.env.Clock;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import hushcount.server.view.RealTime;
 
-/** The time on which this node's peers last agreed, carried on by its steady clock. Its own, until they have. */
+/** What this node's peers last told of the real time, carried on by its steady clock. */
 final class AgreedTime {
-    private record Reading(long millis, long atNanos) {}
+    private volatile RealTime lead = RealTime.UNKNOWN;
 
-    private volatile @Nullable Reading last;
-
-    void note(OptionalLong agreedMillis, Clock machine) {
-        agreedMillis.ifPresent(millis -> last = new Reading(millis, machine.nanoTime()));
+    void note(RealTime told, Clock machine) {
+        if (told.isKnown()) {
+            lead = told.plus(-steadyMillis(machine));
+        }
     }
 
-    long millis(Clock machine) {
-        Reading reading = last;
-        return reading == null
-                ? machine.currentTimeMillis()
-                : reading.millis() + (machine.nanoTime() - reading.atNanos()) / 1_000_000;
+    RealTime now(Clock machine) {
+        return lead.plus(steadyMillis(machine));
+    }
+
+    private static long steadyMillis(Clock machine) {
+        return Math.floorDiv(machine.nanoTime(), 1_000_000);
     }
 }

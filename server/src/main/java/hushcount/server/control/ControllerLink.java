@@ -16,13 +16,13 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Placement;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
@@ -95,13 +95,13 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     @Override
-    public long realMillis(Clock machine) {
-        return time.millis(machine);
+    public RealTime realTime(Clock machine) {
+        return time.now(machine);
     }
 
-    /** Takes the real time that most of this node's peers show, if enough of them answer. */
-    public void noteTime(OptionalLong agreedMillis) {
-        time.note(agreedMillis, env);
+    /** Takes what this node's peers show of the real time. */
+    public void noteTime(RealTime told) {
+        time.note(told, env);
     }
 
     @Override

@@ -6,6 +6,7 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.ClusterClock;
+import hushcount.server.view.RealTime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,15 +56,32 @@ public final class SampledClock implements ClusterClock {
         if (last < 0 || (kept.isEmpty() && own.standing() == Standing.NEW && awaitsFirstAnswer(nodes))) {
             return OptionalLong.empty();
         }
-        long lead = group.stream()
-                .mapToLong(sample -> countedLead(sample, kept))
-                .sorted()
-                .toArray()[last];
+        long lead = sorted(group, sample -> countedLead(sample, kept))[last];
         if (showing(lead, group) >= majorityOf(nodes)) {
             // The lower of two may be one slow clock's time, which must not become the time to keep.
             leaps.noteAgreed(lead);
         }
         return OptionalLong.of(own.atMillis() + lead);
+    }
+
+    /**
+     * From the time that a majority have reached to one that a majority of the wall clocks have not passed. A node that has
+     * kept the time of an earlier agreement decides between the two.
+     */
+    public RealTime realTime(List<String> nodes) {
+        ClockSample own = own();
+        List<ClockSample> group = samplesOf(nodes, own);
+        int majority = majorityOf(nodes);
+        if (group.size() < majority) {
+            return RealTime.UNKNOWN;
+        }
+        OptionalLong kept = keptLead(nodes, own);
+        long reached = sorted(group, sample -> countedLead(sample, kept))[group.size() - majority];
+        long notPassed = Math.max(reached, sorted(group, ClockSample::wallLead)[majority - 1]);
+        RealTime lead = kept.isPresent()
+                ? RealTime.at(Math.clamp(kept.getAsLong(), reached, notPassed))
+                : new RealTime(reached, notPassed);
+        return lead.plus(own.atMillis());
     }
 
     /** The wall clocks must show it too: a leap that is left out may be one by which slow clocks were set right. */
@@ -106,6 +124,10 @@ public final class SampledClock implements ClusterClock {
                 .filter(sample -> sample != null && sample.standing() == Standing.BACKED)
                 .mapToLong(ClockSample::guardedLead)
                 .max();
+    }
+
+    private static long[] sorted(List<ClockSample> group, ToLongFunction<ClockSample> leadOf) {
+        return group.stream().mapToLong(leadOf).sorted().toArray();
     }
 
     private static long countedLead(ClockSample sample, OptionalLong kept) {

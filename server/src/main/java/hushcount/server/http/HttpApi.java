@@ -73,7 +73,7 @@ public final class HttpApi implements AutoCloseable {
         Catalogues catalogues = new Catalogues(releases, catalogue);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
-                        new ReadEndpoints(releases, counters, catalogues).routes(),
+                        new ReadEndpoints(views, releases, counters, catalogues).routes(),
                         new ReleaseStream(views, releases, counters, catalogues).routes(),
                         new OperatorEndpoints(
                                         releases,

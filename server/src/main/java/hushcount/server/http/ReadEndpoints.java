@@ -18,6 +18,8 @@ import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Table;
 import hushcount.server.read.Timeline;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Instant;
@@ -44,12 +46,14 @@ final class ReadEndpoints {
     private static final int BULK_TOP_ROWS = 100;
     private static final int USUAL_TOP_ROWS = 10;
 
+    private final ClusterView views;
     private final Releases releases;
     private final CounterReader counters;
     private final Catalogues catalogues;
     private final PrivacyReport privacy;
 
-    ReadEndpoints(Releases releases, CounterReader counters, Catalogues catalogues) {
+    ReadEndpoints(ClusterView views, Releases releases, CounterReader counters, Catalogues catalogues) {
+        this.views = views;
         this.releases = releases;
         this.counters = counters;
         this.catalogues = catalogues;
@@ -73,9 +77,16 @@ final class ReadEndpoints {
 
     private void latest(Exchange exchange) {
         Release latest = releases.latest();
-
-        Instant now = Instant.ofEpochMilli(latest.view().progress().nowMillis(Environment.SYSTEM));
-        exchange.reply().header("Hushcount-Clock", now.toString());
+        RealTime now = views.clusterTime(latest.view(), Environment.SYSTEM);
+        if (!now.isKnown()) {
+            throw new Refusal(
+                    503, "This node has not heard the time from its peers yet. Try again, or ask another node.");
+        }
+        // In doubt the later time, so that a stalled release never passes for a fresh one.
+        exchange.reply()
+                .header(
+                        "Hushcount-Clock",
+                        Instant.ofEpochMilli(now.latestMillis()).toString());
         exchange.reply().json(Map.of("minute", Minutes.format(latest.minute())));
     }
 

@@ -5,6 +5,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.TokenExpiry;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Catalogues;
 import hushcount.server.read.Listings;
@@ -65,7 +66,7 @@ final class ReleaseStream {
         for (int minute = Math.max(from, releases.view().firstPossibleMinute()); minute <= to; patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
             if (!view.topology().tokens().contains(exchange.token())
-                    || !exchange.token().worksAt(views.realMillis(Environment.SYSTEM))) {
+                    || !TokenExpiry.works(exchange.token(), views.realTime(Environment.SYSTEM))) {
                 throw new Refusal(401, "The token was revoked or has expired.");
             }
             if (minute < view.progress().nextMinute()) {

@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.env.Environment;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.TokenExpiry;
 import hushcount.server.identity.Token;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Waiting;
@@ -43,7 +44,8 @@ final class Tokens {
         Token token = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
                 .or(() -> releases.view()
                         .topology()
-                        .authenticate(secret, views.realMillis(Environment.SYSTEM))
+                        .token(secret)
+                        .filter(this::works)
                         .filter(_ -> aboutThisNode || views.knowsTokens()))
                 .or(() -> inNewestView(secret))
                 .orElseThrow(() ->
@@ -66,9 +68,15 @@ final class Tokens {
         }
     }
 
+    private boolean works(Token token) {
+        return TokenExpiry.works(token, views.realTime(Environment.SYSTEM));
+    }
+
+    /** A node that is alone must still give its account, so its own clock may let a token in here, but refuses none. */
     private Optional<Token> lastKnown(String secret) {
+        long now = views.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis());
         return views.current() == null
-                ? Token.find(health.lastKnownTokens(), secret, views.realMillis(Environment.SYSTEM))
+                ? Token.find(health.lastKnownTokens(), secret).filter(token -> token.worksAt(now))
                 : Optional.empty();
     }
 
@@ -83,7 +91,8 @@ final class Tokens {
         try {
             return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE)
                     .topology()
-                    .authenticate(secret, views.realMillis(Environment.SYSTEM));
+                    .token(secret)
+                    .filter(this::works);
         } finally {
             secondLooks.release();
         }

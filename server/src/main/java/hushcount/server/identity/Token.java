@@ -69,11 +69,9 @@ public record Token(
         return name.equals(other.name) || sha256.equals(other.sha256);
     }
 
-    public static Optional<Token> find(List<Token> tokens, String secret, long nowMillis) {
+    public static Optional<Token> find(List<Token> tokens, String secret) {
         String hash = hash(secret);
-        return tokens.stream()
-                .filter(token -> token.sha256().equals(hash) && token.worksAt(nowMillis))
-                .findFirst();
+        return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
     }
 
     public static String hash(String secret) {

@@ -9,6 +9,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.TokenExpiry;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeDirectory;
@@ -33,7 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,7 +42,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +87,6 @@ public final class IngestService implements AutoCloseable {
             Peers peers,
             RpcHandler ledger,
             IntSupplier cellSize,
-            Supplier<OptionalLong> agreedMillis,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -100,13 +98,7 @@ public final class IngestService implements AutoCloseable {
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
-                env,
-                genesis,
-                peers.self(),
-                directory.data().resolve("ingest"),
-                directory.startMark(),
-                views,
-                agreedMillis);
+                env, genesis, peers, directory.data().resolve("ingest"), directory.startMark(), views);
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
@@ -133,7 +125,9 @@ public final class IngestService implements AutoCloseable {
         if (view.progress().holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
         }
-        return view.topology().authenticate(secret, views.realMillis(env)).filter(token -> token.role() == Role.INGEST);
+        return view.topology()
+                .token(secret)
+                .filter(token -> token.role() == Role.INGEST && TokenExpiry.works(token, views.realTime(env)));
     }
 
     public String clusterId() {

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The days for which this node knows verdict totals to be lacking: its own, or a former member's. For one thread. */
@@ -24,6 +26,7 @@ final class VerdictLosses {
     private static final String OLD_DISK =
             "started with an old copy of its disk, and has lost what it had counted since";
     private static final String DAMAGED = "found its totals damaged";
+    private static final String DELETED = "found its totals deleted";
     private static final String LEFT = "has left the cluster with its share";
 
     private record Loss(String node, String cause, int firstDay, int lastDay) {}
@@ -33,19 +36,23 @@ final class VerdictLosses {
      * @param unlessClosed what a start that finds this file has lost from that day on; null after a clean stop
      * @param members the day on which each was first seen
      * @param starts of this node; none in stored formats 1 and 2
+     * @param filedDays those that have a file of totals; unknown in stored formats 1 and 2
      */
     private record Saved(
             int lastDay,
             @Nullable String unlessClosed,
             Map<String, Integer> members,
             List<Loss> losses,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) int starts) {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int starts,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> filedDays) {}
 
     private final Path file;
     private final String self;
     private final Map<String, Integer> members = new TreeMap<>();
     private final List<Loss> losses = new ArrayList<>();
+    private final Set<Integer> filedDays = new TreeSet<>();
     private int starts;
+    private int lastDayBeforeStart = EVER;
     private int lastDay = EVER;
     /** A loss that ends today, while it is not yet known which day that is. */
     private @Nullable String pending;
@@ -60,6 +67,8 @@ final class VerdictLosses {
                 Saved found = Json.read(AtomicFile.read(file, FORMAT), Saved.class);
                 starts = found.starts;
                 lastDay = found.lastDay;
+                lastDayBeforeStart = lastDay;
+                filedDays.addAll(found.filedDays);
                 pending = found.unlessClosed;
                 members.putAll(found.members);
                 losses.addAll(found.losses);
@@ -86,8 +95,27 @@ final class VerdictLosses {
         lastDay = EVER;
     }
 
+    /** A peer knows of a start with that number, and this folder does not. Only once a day has been observed. */
+    void noteForgottenStart(int number) {
+        add(new Loss(self, lastDayBeforeStart == EVER ? NEW_DISK : OLD_DISK, lastDayBeforeStart, lastDay));
+        starts = Math.max(starts, number + 1);
+    }
+
+    void noteFiled(int day) {
+        filedDays.add(day);
+    }
+
+    void noteNoFile(int day) {
+        if (filedDays.contains(day)) {
+            add(new Loss(self, DELETED, day, day));
+        }
+    }
+
     void noteDamage(int day) {
-        Loss loss = new Loss(self, DAMAGED, day, day);
+        add(new Loss(self, DAMAGED, day, day));
+    }
+
+    private void add(Loss loss) {
         if (!losses.contains(loss)) {
             losses.add(loss);
         }
@@ -120,7 +148,8 @@ final class VerdictLosses {
     /** @param closing whether every verdict is saved, and no more will come */
     void save(boolean closing) throws IOException {
         String unlessClosed = pending != null || closing ? pending : CRASHED;
-        Saved now = new Saved(lastDay, unlessClosed, new TreeMap<>(members), List.copyOf(losses), starts);
+        Saved now = new Saved(
+                lastDay, unlessClosed, new TreeMap<>(members), List.copyOf(losses), starts, List.copyOf(filedDays));
         if (!now.equals(saved)) {
             AtomicFile.write(file, FORMAT, Json.write(now));
             saved = now;

@@ -6,6 +6,8 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
@@ -19,15 +21,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,50 +48,48 @@ final class VerdictTotals implements AutoCloseable {
     private final Path directory;
     private final Path startMark;
     private final ClusterView views;
-    private final Supplier<OptionalLong> agreedMillis;
     private final AtomicReference<@Nullable View> firstView = new AtomicReference<>();
     private final Map<Integer, VerdictsBySource> unsaved = new ConcurrentHashMap<>();
     // One thread reads and writes the files, so a tally is never seen in both places or in neither.
     private final ExecutorService files;
     private final VerdictLosses losses;
+    private final StartAnnouncer announcer;
     private boolean newDisk;
-    private boolean marked;
+    private int markedStarts;
     private boolean closed;
 
     /** @param losses a sentence for each share of the day's verdicts that may be lost */
     record Day(VerdictsBySource tally, List<String> losses) {}
 
     /** @param startMark a file off the data's disk, which counts the node's starts, and so shows an emptied or old disk */
-    VerdictTotals(
-            Environment env,
-            Genesis genesis,
-            String self,
-            Path directory,
-            Path startMark,
-            ClusterView views,
-            Supplier<OptionalLong> agreedMillis)
+    VerdictTotals(Environment env, Genesis genesis, Peers peers, Path directory, Path startMark, ClusterView views)
             throws IOException {
         this.env = env;
         this.genesis = genesis;
-        this.self = self;
+        self = peers.self();
         this.startMark = startMark;
         this.views = views;
-        this.agreedMillis = agreedMillis;
         files = env.pool("verdict-totals", Urgency.BULK, 1);
         newDisk = !Files.exists(directory);
         this.directory = Directories.create(directory);
         losses = new VerdictLosses(directory.resolve("losses"), self);
-        losses.noteStart(markedStarts());
+        losses.noteStart(startsInMark());
         if (newDisk && Files.exists(startMark)) {
             losses.noteNewDisk();
         }
+        announcer = new StartAnnouncer(peers, files, losses, env.random().nextLong());
+        StartRegister register = new StartRegister(directory.resolve("starts"));
         views.onChange(() -> firstView.compareAndSet(null, views.current()));
         save(false);
+        peers.register(
+                PeerMethod.ENTER_START,
+                start -> CompletableFuture.supplyAsync(
+                        () -> Json.write(register.enter(Json.read(start, StartRegister.Start.class))), files));
         saveSoon();
     }
 
     /** The mark is empty in stored formats 1 and 2, and may be after a power cut. */
-    private int markedStarts() throws IOException {
+    private int startsInMark() throws IOException {
         byte[] mark = Files.exists(startMark) ? Files.readAllBytes(startMark) : new byte[0];
         return mark.length == Integer.BYTES ? ByteBuffer.wrap(mark).getInt() : 0;
     }
@@ -101,6 +100,7 @@ final class VerdictTotals implements AutoCloseable {
                 () -> files.execute(() -> {
                     saveSoon();
                     save(false);
+                    var _ = announce();
                 }));
     }
 
@@ -110,23 +110,37 @@ final class VerdictTotals implements AutoCloseable {
 
     /** The day that verdicts are filed under now. */
     int today(View view) {
-        return Minutes.day(
-                Minutes.of(agreedMillis.get().orElseGet(() -> view.progress().nowMillis(env))));
+        return Minutes.day(Minutes.of(views.clusterTime(view, env).earliestOr(env.currentTimeMillis())));
     }
 
     CompletableFuture<Day> of(int day) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    observe();
-                    return new Day(saved(day).plus(unsaved.getOrDefault(day, VerdictsBySource.EMPTY)), losses.of(day));
-                },
-                files);
+        return CompletableFuture.completedFuture(day)
+                .thenComposeAsync(_ -> announce(), files)
+                .thenApplyAsync(
+                        _ -> {
+                            VerdictsBySource tally = saved(day).plus(unsaved.getOrDefault(day, VerdictsBySource.EMPTY));
+                            List<String> lost = new ArrayList<>(losses.of(day));
+                            if (!announcer.isChecked()) {
+                                lost.add(self
+                                        + " has just started, and has not heard yet whether its folder is an old one.");
+                            }
+                            return new Day(tally, lost);
+                        },
+                        files);
     }
 
-    private void observe() {
+    private CompletableFuture<?> announce() {
+        View view = observe();
+        return view != null && markedStarts == losses.starts()
+                ? announcer.announceTo(view.topology().roster().controller().members())
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Null while this node lacks a view or the time. */
+    private @Nullable View observe() {
         View view = views.current();
-        if (view == null) {
-            return;
+        if (view == null || !views.clusterTime(view, env).isKnown()) {
+            return null;
         }
         if (newDisk && replacesAFounder(Objects.requireNonNullElse(firstView.get(), view))) {
             losses.noteNewDisk();
@@ -135,6 +149,7 @@ final class VerdictTotals implements AutoCloseable {
         losses.observe(
                 today(view),
                 view.topology().roster().nodes().stream().map(NodeAddress::id).toList());
+        return view;
     }
 
     /** A machine that got a fresh folder has no start mark, but finds its cluster long under way. */
@@ -153,13 +168,13 @@ final class VerdictTotals implements AutoCloseable {
                 save(day);
             }
             losses.save(closed);
-            if (!marked) {
+            if (markedStarts != losses.starts()) {
                 Files.write(
                         startMark,
                         ByteBuffer.allocate(Integer.BYTES)
                                 .putInt(losses.starts())
                                 .array());
-                marked = true;
+                markedStarts = losses.starts();
             }
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot save the verdict totals: {}", e.toString());
@@ -170,6 +185,7 @@ final class VerdictTotals implements AutoCloseable {
         VerdictsBySource fresh = Objects.requireNonNull(unsaved.remove(day));
         try {
             AtomicFile.write(file(day), FORMAT, Json.write(saved(day).plus(fresh)));
+            losses.noteFiled(day);
         } catch (IOException | UncheckedIOException e) {
             add(day, fresh);
             throw e;
@@ -177,10 +193,13 @@ final class VerdictTotals implements AutoCloseable {
     }
 
     private VerdictsBySource saved(int day) {
+        if (!Files.exists(file(day))) {
+            losses.noteNoFile(day);
+            return VerdictsBySource.EMPTY;
+        }
+        losses.noteFiled(day);
         try {
-            return Files.exists(file(day))
-                    ? Json.read(AtomicFile.read(file(day), FORMAT), VerdictsBySource.class)
-                    : VerdictsBySource.EMPTY;
+            return Json.read(AtomicFile.read(file(day), FORMAT), VerdictsBySource.class);
         } catch (DamagedFileException e) {
             LOG.warn("This node's verdict totals of {} start again from 0: {}", Minutes.formatDay(day), e.getMessage());
             losses.noteDamage(day);

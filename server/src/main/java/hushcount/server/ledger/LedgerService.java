@@ -131,6 +131,13 @@ public final class LedgerService implements AutoCloseable {
                 .toList();
     }
 
+    /** Whether a copy is reading its own files. Only one with a leader counts, since no other is sure to finish. */
+    public boolean isLoading() {
+        return copies.values().stream()
+                .anyMatch(copy -> copy.replica.status().role() == ReplicaStatus.Role.LOADING
+                        && copy.leader().isPresent());
+    }
+
     /** See {@link NodeReport#roomBytes}. */
     public long roomBytes() {
         return capacity.roomBytes();

@@ -68,7 +68,8 @@ public final class Node implements AutoCloseable {
                 peers::know,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 metrics));
-        certificates.fallBackOn(() -> Instant.ofEpochMilli(services.link.realMillis(Environment.SYSTEM)));
+        certificates.fallBackOn(() -> Instant.ofEpochMilli(
+                services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));
         ProducerPort producers = running.keep(new ProducerPort(config, host, tls, services.ingest));
         new NodeMetrics(metrics, services.link).register(certificates, services, peers);
         running.keep(new HttpApi(

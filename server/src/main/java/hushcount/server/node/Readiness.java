@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /**
  * Whether a rolling restart may go on to the next node. A restarted replica needs its peers to get past the gate, and an
  * emptied disk needs them for its data, so stopping one too soon would stall a shard or lose days. If what it lacks is not to be
- * had, the node must still serve reads, so it also counts as ready once it has fetched nothing for a while. One that has
+ * had, the node must still serve reads, so it also counts as ready once it has fetched and loaded nothing for a while. One that has
  * lost the controller for so long that it lets no token in is not ready.
  */
 public final class Readiness implements BooleanSupplier {
@@ -24,6 +24,7 @@ public final class Readiness implements BooleanSupplier {
     private final BooleanSupplier controllerReady;
     private final Supplier<NodeReport> reports;
     private final LongSupplier fetchedBytes;
+    private final BooleanSupplier loading;
     private long seenFetchedBytes = -1;
     private long idleSinceNanos;
     private boolean ready;
@@ -34,13 +35,15 @@ public final class Readiness implements BooleanSupplier {
             ClusterView views,
             BooleanSupplier controllerReady,
             Supplier<NodeReport> reports,
-            LongSupplier fetchedBytes) {
+            LongSupplier fetchedBytes,
+            BooleanSupplier loading) {
         this.clock = clock;
         this.self = self;
         this.views = views;
         this.controllerReady = controllerReady;
         this.reports = reports;
         this.fetchedBytes = fetchedBytes;
+        this.loading = loading;
     }
 
     @Override
@@ -57,7 +60,7 @@ public final class Readiness implements BooleanSupplier {
 
     private boolean hasWaitedIdly() {
         long fetched = fetchedBytes.getAsLong();
-        if (fetched != seenFetchedBytes) {
+        if (fetched != seenFetchedBytes || loading.getAsBoolean()) {
             seenFetchedBytes = fetched;
             idleSinceNanos = clock.nanoTime();
         }

@@ -28,6 +28,7 @@ import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.ClusterClock;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.RelayedPeers;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
@@ -137,13 +138,19 @@ public final class Services implements AutoCloseable {
                     anyCell,
                     ledger::ingest,
                     () -> rosters.cells().sizeOf(self),
-                    () -> clock.agreedMillis(clockGroup()),
                     metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
             Worker viewNoter = running.keep(new Worker(env, "view-noter", this::noteViewInFolder));
             link.onChange(viewNoter::wake);
             viewNoter.start();
-            ready = new Readiness(env, self, link, controller::ready, () -> report(List.of()), copier::fetchedBytes);
+            ready = new Readiness(
+                    env,
+                    self,
+                    link,
+                    controller::ready,
+                    () -> report(List.of()),
+                    copier::fetchedBytes,
+                    ledger::isLoading);
             catalogue = new SharedCatalogue(files, link, disk);
             backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
         } catch (IOException | RuntimeException e) {
@@ -158,7 +165,7 @@ public final class Services implements AutoCloseable {
     }
 
     private NodeReport report(List<String> incompatibleCallers) {
-        link.noteTime(wallClock.agreedMillis(clockGroup()));
+        noteTime();
         return new NodeReport(
                 self,
                 Program.VERSION,
@@ -186,6 +193,13 @@ public final class Services implements AutoCloseable {
 
     ClockOffset clockOffset() {
         return wallClock.offsetFrom(clockGroup());
+    }
+
+    private void noteTime() {
+        // Also on a node that leads nothing, so that it keeps the group's time for peers that start with a wrong one.
+        var _ = wallClock.agreedMillis(clockGroup());
+        RealTime told = wallClock.realTime(clockGroup());
+        link.noteTime(told.isKnown() ? told : wallClock.realTime(rosters.nearestGroup()));
     }
 
     /** Peers whose clocks the node samples anyway, if it has any. */

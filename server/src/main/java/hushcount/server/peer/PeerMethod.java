@@ -8,6 +8,8 @@ public final class PeerMethod {
     public static final int INGEST = Ingest.METHOD;
     /** A node's totals of verdicts for a day. */
     public static final int VERDICT_TOTALS = 5;
+    /** A node's start, answered with the latest that is known of that node. */
+    public static final int ENTER_START = 6;
 
     public static final int RAFT_APPEND = 10;
     public static final int RAFT_HEARTBEAT = 11;

@@ -24,8 +24,14 @@ public interface ClusterView {
     }
 
     /** The real time, also on a test clock, by which tokens expire. One wrong clock must not decide that. */
-    default long realMillis(Clock machine) {
-        return machine.currentTimeMillis();
+    default RealTime realTime(Clock machine) {
+        return RealTime.at(machine.currentTimeMillis());
+    }
+
+    /** The time that events go by: the real one, or that of a test cluster's clock. */
+    default RealTime clusterTime(View view, Clock machine) {
+        long testClock = view.progress().testClockMillis();
+        return testClock == 0 ? realTime(machine) : RealTime.at(testClock);
     }
 
     /** Calls the listener after each change, on a thread that it must not block. */

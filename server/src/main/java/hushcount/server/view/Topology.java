@@ -38,8 +38,9 @@ public record Topology(
         return new Topology(version + 1, roster, origin, ledgers, counters, changed);
     }
 
-    public Optional<Token> authenticate(String secret, long nowMillis) {
-        return Token.find(tokens, secret, nowMillis);
+    /** It may have expired. */
+    public Optional<Token> token(String secret) {
+        return Token.find(tokens, secret);
     }
 
     /** The serial of the newest rescue of any of these ledgers; 0 if there was none. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Clock;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.RealTime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class SampledClockTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final long DAY = 86_400_000;
+    private static final byte NEW = 0;
     private static final byte BACKED = 1;
     private static final List<String> GROUP = List.of("self", "a", "b");
 
@@ -48,6 +50,25 @@ class SampledClockTest {
     }
 
     @Test
+    void theRealTimeLiesBetweenTwoClocksAndAThirdSettlesIt() {
+        assertThat(realTime(NOW, Map.of())).isEqualTo(RealTime.UNKNOWN);
+        assertThat(realTime(NOW, Map.of("a", NOW - DAY))).isEqualTo(new RealTime(NOW - DAY, NOW));
+        assertThat(realTime(NOW, Map.of("a", NOW + DAY))).isEqualTo(new RealTime(NOW, NOW + DAY));
+        assertThat(realTime(NOW + DAY, Map.of("a", NOW, "b", NOW))).isEqualTo(RealTime.at(NOW));
+        assertThat(realTime(NOW - DAY, Map.of("a", NOW, "b", NOW))).isEqualTo(RealTime.at(NOW));
+    }
+
+    @Test
+    void aNodeThatHasKeptAnAgreedTimeDecidesBetweenTwoClocks() {
+        assertThat(clock(NOW - DAY, Map.of("a", NOW)).realTime(GROUP)).isEqualTo(RealTime.at(NOW));
+        assertThat(clock(NOW + DAY, Map.of("a", NOW)).realTime(GROUP)).isEqualTo(RealTime.at(NOW));
+
+        SampledClock clock = clock(NOW, Map.of("a", NOW - DAY, "b", NOW), NEW);
+        assertThat(clock.agreedMillis(GROUP)).hasValue(NOW);
+        assertThat(clock.realTime(List.of("self", "a", "dead"))).isEqualTo(RealTime.at(NOW));
+    }
+
+    @Test
     void onlyTheNodeWhoseClockIsWrongIsTold() {
         assertThat(clock(NOW - DAY, Map.of("a", NOW, "b", NOW))
                         .offsetFrom(GROUP)
@@ -65,7 +86,15 @@ class SampledClockTest {
         return clock(own, others).agreedMillis(GROUP);
     }
 
+    private static RealTime realTime(long own, Map<String, Long> others) {
+        return clock(own, others, NEW).realTime(GROUP);
+    }
+
     private static SampledClock clock(long own, Map<String, Long> others) {
+        return clock(own, others, BACKED);
+    }
+
+    private static SampledClock clock(long own, Map<String, Long> others, byte standing) {
         Peers peers = new Peers() {
             @Override
             public String self() {
@@ -79,7 +108,7 @@ class SampledClockTest {
                         ? CompletableFuture.completedFuture(ByteBuffer.allocate(17)
                                 .putLong(others.get(node))
                                 .putLong(others.get(node))
-                                .put(BACKED)
+                                .put(standing)
                                 .array())
                         : new CompletableFuture<>();
             }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.view.RealTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HealthTest extends WithStagedNode {
@@ -51,8 +53,45 @@ class HealthTest extends WithStagedNode {
         Instant anHourAgo = Instant.now().minus(Duration.ofHours(1));
         node.controller.tokens.add(Token.of("brief", Role.MONITOR, "brief").expiringAt(anHourAgo));
         assertThat(ask("brief", "/metrics").status()).isEqualTo(401);
-        node.controller.setOwnClockAhead(Duration.ofDays(1));
+        node.controller.setRealTime(RealTime.at(anHourAgo.toEpochMilli() - 1));
         assertThat(ask("brief", "/metrics").status()).isEqualTo(200);
+    }
+
+    @Test
+    void aTokenIsNeitherHonouredNorCalledBadWhileTheClocksLeaveItsExpiryOpen() throws Exception {
+        long end = 1_000_000;
+        node.controller.tokens.add(Token.of("brief", Role.MONITOR, "brief").expiringAt(Instant.ofEpochMilli(end)));
+        assertThat(ask("brief", "/metrics").status()).isEqualTo(401);
+        for (RealTime open : List.of(RealTime.UNKNOWN, new RealTime(0, end))) {
+            node.controller.setRealTime(open);
+            assertThat(ask("brief", "/metrics").refusal()).matches("503 .*whether the token has expired.*");
+            assertThat(ask("monitor", "/metrics").status()).isEqualTo(200);
+        }
+        node.controller.setRealTime(new RealTime(0, end - 1));
+        assertThat(ask("brief", "/metrics").status()).isEqualTo(200);
+        node.controller.setRealTime(new RealTime(end, 2 * end));
+        assertThat(ask("brief", "/metrics").status()).isEqualTo(401);
+    }
+
+    @Test
+    void theClockHeaderHasTheAgreedTimeAndNeverTheNodesOwn() throws Exception {
+        node.controller.onTestClock = false;
+        node.controller.setRealTime(new RealTime(0, 1000));
+        assertThat(ask("analyst", "/v1/releases/latest").header("Hushcount-Clock"))
+                .isEqualTo("1970-01-01T00:00:01Z");
+        node.controller.setRealTime(RealTime.UNKNOWN);
+        assertThat(ask("analyst", "/v1/releases/latest").status()).isEqualTo(503);
+    }
+
+    @Test
+    void aNodeThatHasHeardNoPeerGivesItsMetricsToATokenWithAnExpiry() throws Exception {
+        node.controller.joined = false;
+        node.controller.setRealTime(RealTime.UNKNOWN);
+        node.controller.tokens.add(
+                Token.of("long", Role.MONITOR, "long").expiringAt(Instant.now().plus(Duration.ofDays(1))));
+        node.controller.tokens.add(Token.of("over", Role.MONITOR, "over").expiringAt(Instant.EPOCH));
+        assertThat(ask("long", "/metrics").status()).isEqualTo(200);
+        assertThat(ask("over", "/metrics").status()).isEqualTo(503);
     }
 
     @Test

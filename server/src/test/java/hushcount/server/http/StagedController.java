@@ -52,6 +52,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     volatile int endOfFirstDay = Minutes.lastOf(Minutes.day(FIRST));
 
     volatile int lostThrough;
+    volatile boolean onTestClock = true;
     volatile boolean reachable = true;
     /** Whether the node has had a view since its start. */
     volatile boolean joined = true;
@@ -115,7 +116,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,
                         0,
-                        Minutes.startMillis(published + 1),
+                        onTestClock ? Minutes.startMillis(published + 1) : 0,
                         lostThrough)));
         return current();
     }

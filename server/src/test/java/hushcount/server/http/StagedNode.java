@@ -39,7 +39,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -135,7 +134,6 @@ final class StagedNode implements AutoCloseable {
                 new FalliblePeers(),
                 this::judge,
                 () -> 1,
-                OptionalLong::empty,
                 registry);
         producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(

@@ -4,22 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.rpc.RpcHandler;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StagedViews;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,10 +35,13 @@ class VerdictTotalsTest extends StagedViews {
     private static final int TODAY = 20_000;
     private static final List<NodeAddress> NODES = List.of(new NodeAddress("n1", "host", 7700, ""));
 
+    private final Map<String, RpcHandler> registrars = new ConcurrentHashMap<>();
+
     @TempDir
     Path folder;
 
     VerdictTotalsTest() {
+        setRealTime(RealTime.at(Minutes.startMillis(Minutes.firstOf(TODAY))));
         Roster roster = new Roster(1, NODES, Placement.on(List.of("n1")));
         show(new View(
                 1,
@@ -64,14 +74,84 @@ class VerdictTotalsTest extends StagedViews {
         }
     }
 
+    @Test
+    void aPeerShowsThatAWholeFolderWasPutBackAndOnlyThat() throws IOException {
+        try (VerdictTotals _ = start()) {
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+            List<Path> files = List.of(folder.resolve("n2/started"), folder.resolve("n2/ingest/losses"));
+            List<byte[]> old = List.of(Files.readAllBytes(files.get(0)), Files.readAllBytes(files.get(1)));
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+            Files.write(files.get(0), old.get(0));
+            Files.write(files.get(1), old.get(1));
+            assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("old copy");
+            assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("old copy");
+        }
+    }
+
+    @Test
+    void aPeerShowsThatAnAddedNodesFolderWasInstalledAgainThoughItRestartedSince() throws IOException {
+        try (VerdictTotals _ = start()) {
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+        }
+        Files.move(folder.resolve("n2"), folder.resolve("lost"));
+        try (VerdictTotals _ = start()) {
+            assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("empty disk");
+        }
+    }
+
+    @Test
+    void totalsAreNotCalledCompleteUntilAPeerHasAnswered() throws IOException {
+        assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("not heard yet");
+    }
+
+    @Test
+    void aDeletedDayIsALoss() throws IOException {
+        try (VerdictTotals totals = start()) {
+            totals.add(TODAY, VerdictsBySource.of("fleet", List.of(new Verdicts(1))));
+        }
+        Files.delete(folder.resolve("ingest").resolve(Minutes.formatDay(TODAY)));
+        try (VerdictTotals totals = start()) {
+            assertThat(totals.of(TODAY).join().losses()).containsExactly("n1 found its totals deleted.");
+            assertThat(totals.of(TODAY - 1).join().losses()).isEmpty();
+        }
+    }
+
+    private List<String> lossesAfterAStartOfN2() throws IOException {
+        try (VerdictTotals totals = start("n2", folder.resolve("n2"))) {
+            return totals.of(TODAY).join().losses();
+        }
+    }
+
     private VerdictTotals start() throws IOException {
+        return start("n1", folder);
+    }
+
+    private VerdictTotals start(String self, Path home) throws IOException {
+        Peers peers = new Peers() {
+            @Override
+            public String self() {
+                return self;
+            }
+
+            @Override
+            public CompletableFuture<byte[]> call(
+                    Lane lane, String node, int method, byte[] request, Duration timeout) {
+                return registrars
+                        .getOrDefault(node, _ -> CompletableFuture.failedFuture(new IOException("down")))
+                        .handle(request);
+            }
+
+            @Override
+            public void register(int method, RpcHandler handler) {
+                registrars.put(self, handler);
+            }
+        };
         return new VerdictTotals(
                 Environment.SYSTEM,
                 Genesis.create(NODES, Settings.DEFAULT, List.of(), null),
-                "n1",
-                folder.resolve("ingest"),
-                folder.resolve("started"),
-                this,
-                () -> OptionalLong.of(Minutes.startMillis(Minutes.firstOf(TODAY))));
+                peers,
+                home.resolve("ingest"),
+                home.resolve("started"),
+                this);
     }
 }

@@ -24,8 +24,10 @@ import org.junit.jupiter.api.Test;
 class ReadinessTest extends StagedViews implements Clock {
     private long nanos;
     private long fetchedBytes;
+    private boolean loading;
     private long lackedDays = 1;
-    private final Readiness readiness = new Readiness(this, "n1", this, () -> true, this::report, () -> fetchedBytes);
+    private final Readiness readiness =
+            new Readiness(this, "n1", this, () -> true, this::report, () -> fetchedBytes, () -> loading);
 
     ReadinessTest() {
         Placement here = Placement.on(List.of("n1"));
@@ -45,6 +47,16 @@ class ReadinessTest extends StagedViews implements Clock {
         }
         lackedDays = 0;
         assertThat(isReadyAfter(Duration.ZERO)).isTrue();
+    }
+
+    @Test
+    void aLongLoadFromItsOwnDiskIsNoIdleWait() {
+        loading = true;
+        assertThat(isReadyAfter(Duration.ZERO)).isFalse();
+        assertThat(isReadyAfter(Duration.ofMinutes(5))).isFalse();
+        loading = false;
+        assertThat(isReadyAfter(Duration.ofSeconds(29))).isFalse();
+        assertThat(isReadyAfter(Duration.ofSeconds(2))).isTrue();
     }
 
     @Test

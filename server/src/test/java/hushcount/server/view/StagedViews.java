@@ -3,13 +3,14 @@ package hushcount.server.view;
 import hushcount.env.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The views of a test that plays the controller. */
 public abstract class StagedViews implements ClusterView {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile View view;
-    private volatile Duration ownClockAhead = Duration.ZERO;
+    private volatile Optional<RealTime> realTime = Optional.empty();
     private volatile Duration age = Duration.ZERO;
 
     @Override
@@ -23,12 +24,12 @@ public abstract class StagedViews implements ClusterView {
     }
 
     @Override
-    public final long realMillis(Clock machine) {
-        return machine.currentTimeMillis() - ownClockAhead.toMillis();
+    public final RealTime realTime(Clock machine) {
+        return realTime.orElseGet(() -> RealTime.at(machine.currentTimeMillis()));
     }
 
-    public final void setOwnClockAhead(Duration error) {
-        ownClockAhead = error;
+    public final void setRealTime(RealTime told) {
+        realTime = Optional.of(told);
     }
 
     public final void setAge(Duration unconfirmed) {
