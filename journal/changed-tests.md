@@ -164,6 +164,7 @@ The first failures, in no order, were one total outside its interval where none 
 | `RosterOffersTest` | Forbids offers only from callers that may have been removed. | That model found it needed for H13 |
 | `LargeCapsTest`, `LedgerModelTest` | Lost the boundary of an id's expiry under cap rule 2, memory through midnight under rule 3, and large caps with a rollup under rule 3. | **Weaker**, by a model that had not written them. All three are back since `85ee16c0`. |
 | `IdArchiveTest.idsStayInMemoryWhileNoFileCanBeMade` | Expected the failure that was H42. It now expects an archive in memory, checks every id, and again after the move to disk. | In [the third reading](#the-third-reading) |
+| `CounterPlannerTest.lackingADay`, `ReadTest` | The first loses its day by a rollback, where it wrote one into the budget's list ([H63](bugs/H63.md)). The second's cluster without a release no longer has an expired day ([A50](bugs/A50.md)). The assertions are the same. | Not yet by another |
 | `RpcTest`, `FullDiskIT` | Three sleeps became waits for a condition ([T4](bugs/T4.md)). The assertions are the same. | In [the third reading](#the-third-reading) |
 
 ## The estimates' tests, made stricter

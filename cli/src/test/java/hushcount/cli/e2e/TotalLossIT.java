@@ -85,6 +85,7 @@ class TotalLossIT {
             assertThat(operator.run("admin", "audit", "--dir", dir).ok()).contains("revoke-token operator");
             assertThat(operator.run("status", "--dir", dir).ok()).contains("admin begin");
             operator.run("admin", "abandon-day", "--dir", dir).ok();
+            assertThat(drill.latest()).as("the lost cluster's is unknown").isEmpty();
             operator.run("admin", "clock", RESTART.plus(ofDays(1)), "--dir", dir)
                     .ok();
 

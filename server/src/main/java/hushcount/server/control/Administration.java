@@ -212,7 +212,10 @@ record Administration(
         Topology old = state.topology();
         LedgerShard shard = old.ledger(id).orElseThrow(() -> new Refusal(404, "There is no ledger shard " + id + "."));
         Map<String, Object> answer = Map.of("shard", id, "survivor", survivor);
-        if (shard.rescue() != null && shard.placement().members().equals(List.of(survivor))) {
+        String action = "declare-lost ledger " + id + ", going on from " + survivor;
+        boolean underWay = shard.rescue() != null && shard.placement().members().equals(List.of(survivor));
+        // Only the audit log names the survivor once the shard is whole again.
+        if (underWay || (shard.lastRescue() != 0 && nodeReports.isLed(shard) && wasOrdered(action))) {
             return unchanged(answer);
         }
         if (state.progress().halted()) {
@@ -251,10 +254,11 @@ record Administration(
                 .map(other -> other.id() == id ? rescued : other)
                 .toList();
 
-        return new Decision(
-                state.with(old.withLedgers(ledgers)),
-                "declare-lost ledger " + id + ", going on from " + survivor,
-                answer);
+        return new Decision(state.with(old.withLedgers(ledgers)), action, answer);
+    }
+
+    private boolean wasOrdered(String action) {
+        return state.audit().stream().anyMatch(entry -> entry.action().equals(action));
     }
 
     /** Nodes that are cut off, and not dead, must have stopped acknowledging before their copies are written off. */

@@ -7,6 +7,7 @@ import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,11 +69,23 @@ public final class ControllerCopies {
         reviewedVersion = view.version();
     }
 
-    /** After a halt, the days that a lost history may have run stay unrecorded until they are restored or expire. */
+    /** Whether some node may hold the last copy of a closed day, or of its end, that the controller has no record of. */
     static boolean mayLackDays(View view) {
         return view.progress().halted()
-                || view.schedule().unrecordedDays().stream()
-                        .anyMatch(day -> day >= view.schedule().firstRetainedDay());
+                || rollbackTookWholeDays(view)
+                || view.schedule().lost().newestInDoubt(view).isPresent();
+    }
+
+    /**
+     * Disks outlive a rollback, so giving such days up for readers is not enough to delete them. Each run of unrecorded days ends
+     * with one that was abandoned, or on which the cluster was created again. No lost history has closed that one.
+     */
+    static boolean rollbackTookWholeDays(View view) {
+        List<Integer> unrecorded = view.schedule().unrecordedDays();
+        return view.progress().lostThroughMinute() > 0
+                && unrecorded.stream()
+                        .filter(day -> day >= view.schedule().firstRetainedDay() && unrecorded.contains(day + 1))
+                        .anyMatch(day -> view.newestOf(day).isEmpty());
     }
 
     private static Path presentIn(NodeDirectory directory) {

@@ -115,12 +115,12 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
      */
     private boolean drainsUnknownDay(int counterShard, String node) {
         return state.policy().draining().contains(node)
-                && ControllerCopies.mayLackDays(state.view())
                 && !state.isGivenUp(node)
                 && nodeReports
                         .counter(node, counterShard)
                         .filter(copy -> copy.firstMinute() == state.progress().nextMinute() && !copy.holdsUnknownDay())
-                        .isEmpty();
+                        .isEmpty()
+                && ControllerCopies.mayLackDays(state.view());
     }
 
     /** Releases count on arriving copies too, so one is dropped only beside a whole copy, and else leaves as a member does. */

@@ -156,7 +156,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             node.host(),
                             node.port(),
                             node.zone(),
-                            stateOf(node.id(), ledgerCopies + counterCopies),
+                            stateOf(node.id()),
                             nodeReports
                                     .report(node.id())
                                     .map(NodeReport::version)
@@ -234,6 +234,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
     }
 
     private Stream<String> unknownDays() {
+        String lastResort = ControllerCopies.rollbackTookWholeDays(state.view())
+                ? "stop it and run `hushcount admin give-up`"
+                : "run `hushcount admin give-up-days`";
         return state.policy().draining().stream()
                 .filter(_ -> ControllerCopies.mayLackDays(state.view())
                         && !state.progress().halted())
@@ -242,9 +245,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                                 .flatMap(report -> report.counters().stream())
                                 .anyMatch(NodeReport.CounterCopy::holdsUnknownDay)
                         : !state.isGivenUp(node))
-                .map(
-                        node -> node
-                                + " may hold closed days that the controller has no record of, so its drain waits; run `hushcount admin restore`, or go on from its copy of the controller; failing both, stop it and run `hushcount admin give-up`");
+                .map(node -> node
+                        + " may hold closed days that the controller has no record of, so its drain waits; run `hushcount admin restore`, or go on from its copy of the controller; failing both, "
+                        + lastResort);
     }
 
     /** Names the survivors, which {@code declare-lost} asks for. */
@@ -333,7 +336,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return problems.stream();
     }
 
-    private String stateOf(String node, int copies) {
+    private String stateOf(String node) {
         Optional<NodeReport> heard = nodeReports.report(node);
         if (heard.isEmpty() || nodeReports.gone(node)) {
             return nodeReports.gone(node) ? "gone" : nodeReports.isSilent(node) ? "silent" : "unknown";
@@ -344,11 +347,21 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         if (heard.get().memory().full()) {
             return "full";
         }
-        long working = heard.get().ledgers().stream().filter(LedgerCopy::ready).count()
-                + heard.get().counters().stream()
-                        .filter(copy -> nodeReports.caughtUp(state.topology(), copy.shard(), node))
-                        .count();
-        return working >= copies && !new SharedFileCopies(state, nodeReports).lacksSome(node) ? "up" : "starting";
+        return placedCopiesWork(node) && !new SharedFileCopies(state, nodeReports).lacksSome(node) ? "up" : "starting";
+    }
+
+    /** A report may also list copies that have just moved away. */
+    private boolean placedCopiesWork(String node) {
+        Topology topology = state.topology();
+        return topology.ledgers().stream()
+                        .filter(shard -> shard.placement().heldBy(node))
+                        .allMatch(shard -> nodeReports
+                                .ledger(node, shard.id())
+                                .filter(LedgerCopy::ready)
+                                .isPresent())
+                && IntStream.range(0, topology.counters().size())
+                        .filter(shard -> topology.counters().get(shard).heldBy(node))
+                        .allMatch(shard -> nodeReports.caughtUp(topology, shard, node));
     }
 
     private boolean agreed(int shard, int minute) {

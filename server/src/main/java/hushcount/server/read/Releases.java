@@ -90,9 +90,9 @@ public final class Releases {
         return latestIn(Waiting.await(env, fresh, FOR_CONTROLLER, UNSURE));
     }
 
-    private static Release latestIn(View view) {
+    public static Release latestIn(View view) {
         Publication newest = view.progress().published();
-        if (!view.progress().latestKnown()) {
+        if (!view.latestKnown()) {
             throw new Refusal(503, UNSURE);
         }
         if (newest == null) {

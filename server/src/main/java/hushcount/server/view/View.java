@@ -53,6 +53,18 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         return mayBeRestored(Minutes.day(minute)) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
     }
 
+    /** Whether the newest publication, or the lack of one, really is the newest that anyone has seen. */
+    public boolean latestKnown() {
+        return progress.latestKnown() && (progress.published() != null || !mayHavePredecessor());
+    }
+
+    /** Before a cluster's own first release, a hold, a spent budget and a closing can only come from an earlier one. */
+    private boolean mayHavePredecessor() {
+        return progress.halted()
+                || !schedule.expired().isEmpty()
+                || schedule.days().stream().anyMatch(day -> day.closing() != null);
+    }
+
     /** A cluster that waits to begin may have an earlier one's releases restored. */
     public int firstPossibleMinute() {
         return progress.holds(Progress.Hold.UNBEGUN) ? 0 : schedule.firstPossibleMinute();

@@ -245,6 +245,117 @@ class ClosedDayTest {
         reads.forEach(read -> assertThatCode(read).doesNotThrowAnyException());
     }
 
+    @Test
+    void aDayPastTheRetentionIsCalledSoBesideARestoredOne() {
+        publishThrough(LAST_OF_DAY);
+        ClosedDay second = backUp(DAY + 1);
+        ControllerBackup controller = backUpController();
+        recreateAt(Minutes.firstOf(DAY + 3), retaining(2));
+        restore(controller);
+        restore(second);
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.PAST_RETENTION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredClusterDoesNotKnowTheLatestBeforeItsOwnFirstRelease(boolean onlyTheDay) {
+        ClosedDay day = backUp(DAY);
+        ControllerBackup controller = backUpController();
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        assertLatestGives(404);
+        if (onlyTheDay) {
+            restore(day);
+        } else {
+            restore(controller);
+        }
+        assertLatestGives(503);
+        abandon();
+        assertLatestGives(503);
+        publishThrough(Minutes.firstOf(DAY + 3));
+        assertThat(Releases.latestIn(cluster.state.view()).minute()).isEqualTo(Minutes.firstOf(DAY + 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void afterATotalLossADeadNodesDrainEndsOnceNoDayIsInDoubt(int recreatedOn) {
+        ClosedDay day = backUp(DAY);
+        ControllerBackup controller = backUpController();
+        recreateAt(Minutes.firstOf(DAY + recreatedOn), Settings.DEFAULT);
+        restore(controller);
+        restore(day);
+        abandon();
+        assertThat(drainOfADeadNodeEnds()).isEqualTo(recreatedOn == 1);
+        assertThat(problems()).noneMatch(problem -> problem.contains("admin give-up`"));
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(drainHasEnded()).isTrue();
+    }
+
+    @Test
+    void afterALostControllerItEndsOnceTheEndThatTheSurvivorMissedIsRestored() {
+        publishThrough(LAST_OF_DAY - 10);
+        ControllerState survivor = cluster.state;
+        ClosedDay day = backUp(DAY);
+        goOnFrom(survivor);
+        assertThat(drainOfADeadNodeEnds()).isFalse();
+        restore(day);
+        assertThat(drainHasEnded()).isTrue();
+    }
+
+    @Test
+    void itWaitsForADayOfWhichOnlyTheBudgetIsRestored() {
+        ControllerState survivor = cluster.state;
+        ClosedDay first = backUp(DAY);
+        ClosedDay second = backUp(DAY + 1);
+        ControllerBackup controller = backUpController();
+        goOnFrom(survivor);
+        restore(controller);
+        restore(first);
+        assertThat(drainOfADeadNodeEnds()).isFalse();
+        restore(second);
+        assertThat(drainHasEnded()).isTrue();
+    }
+
+    @Test
+    void itWaitsForAWholeDayThatARollbackTookEvenIfReadersNoLongerDo() {
+        ControllerState survivor = cluster.state;
+        publishThrough(LAST_OF_DAY);
+        publishThrough(Minutes.lastOf(DAY + 1));
+        goOnFrom(survivor);
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(drainOfADeadNodeEnds()).isFalse();
+        assertThat(problems()).anyMatch(problem -> problem.endsWith("admin give-up`"));
+    }
+
+    private List<String> problems() {
+        return new Diagnosis(cluster.state, cluster.nodeReports).problems();
+    }
+
+    private void goOnFrom(ControllerState survivor) {
+        cluster.state = survivor;
+        Roster roster = survivor.topology().roster();
+        cluster.commit(Calendar.rescue(survivor, roster.withVersion(roster.version() + 1)));
+        abandon();
+    }
+
+    private boolean drainOfADeadNodeEnds() {
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.down.add("n3");
+        cluster.waitUntilGone();
+        cluster.order(new AdminRequest.Drain("n3"));
+        return drainHasEnded();
+    }
+
+    private boolean drainHasEnded() {
+        cluster.settle();
+        return cluster.state.topology().roster().node("n3").isEmpty();
+    }
+
+    private void assertLatestGives(int status) {
+        assertThatThrownBy(() -> Releases.latestIn(cluster.state.view()))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
+    }
+
     private ControllerBackup backUpController() {
         return ControllerBackup.of(cluster.state, genesis(Settings.DEFAULT), Minutes.startMillis(now));
     }

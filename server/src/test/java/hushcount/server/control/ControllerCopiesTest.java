@@ -53,6 +53,8 @@ class ControllerCopiesTest {
         cluster.report((_, _) -> List.of());
         cluster.order(new AdminRequest.AbandonDay(LocalDate.ofInstant(now, ZoneOffset.UTC)), now.toEpochMilli(), true);
         assertThat(keepsItUnder(rescued)).isTrue();
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(keepsItUnder(rescued)).isTrue();
 
         Schedule days = cluster.state.schedule();
         cluster.commit(cluster.state.with(days.withPast(days.expired(), IntStream.empty())));

@@ -2,9 +2,9 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.view.Placement;
-import hushcount.server.view.Schedule;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,8 +109,11 @@ class CounterPlannerTest {
     private static PaperCluster lackingADay() {
         PaperCluster four = new PaperCluster(4, 0);
         four.settle();
-        Schedule days = four.state.schedule();
-        four.state = four.state.with(days.withPast(List.of(), IntStream.of(days.firstRetainedDay())));
+        int today = Minutes.day(PaperCluster.FIRST_MINUTE) + 2;
+        four.commit(
+                Calendar.noticeRollback(four.state, Minutes.firstOf(today), 0).orElseThrow());
+        four.commit(Calendar.abandon(
+                four.state, today, four.state.topology().roster().nodes()));
         return four;
     }
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
+import hushcount.server.control.ControllerState.AuditEntry;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The orders that drop a shard's copies wait until nodes that are merely cut off have stopped acknowledging. */
@@ -25,6 +27,42 @@ class WritingOffTest {
     @Test
     void abandonDayWaitsOutTheLease() {
         assertWaits(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
+    }
+
+    @Test
+    void declareLostCanBeRepeatedOnceTheShardHasGoneOn() {
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        AdminRequest order = new AdminRequest.DeclareLost(shard.id(), members.get(2));
+        Administration.Decision first = decide(order);
+        cluster.state = first.next().withAction(new AuditEntry(PaperCluster.START, "root", first.action()));
+        while (cluster.plan()) {
+            cluster.report((_, _) -> List.of());
+            assertThat(decide(order).next()).isSameAs(cluster.state);
+        }
+        LedgerShard whole = cluster.state.topology().ledger(shard.id()).orElseThrow();
+        assertThat(whole.rescue()).isNull();
+        assertThat(decide(order).answer()).isEqualTo(first.answer());
+
+        String other = whole.placement().members().stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        assertThatThrownBy(() -> decide(new AdminRequest.DeclareLost(shard.id(), other)))
+                .hasMessageContaining("has a leader");
+
+        whole.placement().members().stream()
+                .filter(node -> !members.contains(node))
+                .forEach(cluster.down::add);
+        cluster.waitUntilGone();
+        assertThat(decide(order).next().topology().newestRescue())
+                .as("after a second loss")
+                .isGreaterThan(whole.lastRescue());
+    }
+
+    private Administration.Decision decide(AdminRequest order) {
+        return new Administration(cluster.state, cluster.nodeReports, 0, true, (_, _) -> Optional.empty())
+                .decide(order);
     }
 
     @Test

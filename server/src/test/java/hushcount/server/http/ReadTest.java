@@ -109,6 +109,7 @@ class ReadTest extends WithStagedNode {
             assertThat(node.get(path).status()).as(path).isEqualTo(503);
         }
         node.controller.lostThrough = 0;
+        node.controller.firstRetainedDay = 0;
         node.controller.published = FIRST - 1;
         assertThat(node.get("/v1/releases/latest").status()).isEqualTo(404);
     }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.Collections;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -63,9 +62,16 @@ public record ShardDirectory(Path root) {
      */
     public void deleteAfterMove(Schedule schedule) throws IOException {
         deleteExpired(schedule);
-        if (Collections.disjoint(allDays(), schedule.unrecordedDays())) {
+        if (allDays().stream().noneMatch(day -> isUnknown(day, schedule))) {
             Directories.deleteTree(root);
         }
+    }
+
+    /** The day on which a cluster was created again stays unrecorded for the budget, but its files are that cluster's own. */
+    private static boolean isUnknown(int day, Schedule schedule) {
+        boolean own = schedule.day(day).filter(known -> known.closing() != null).isPresent()
+                && !schedule.lost().contains(day);
+        return schedule.unrecordedDays().contains(day) && !own;
     }
 
     public void deleteExpired(Schedule schedule) throws IOException {

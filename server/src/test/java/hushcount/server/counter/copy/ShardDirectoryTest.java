@@ -2,10 +2,19 @@ package hushcount.server.counter.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Day;
+import hushcount.server.view.LostDays;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +32,23 @@ class ShardDirectoryTest {
         assertThat(shard.archives()).containsExactly(11, 12);
 
         shard.deleteAfterMove(lacking(13, 11));
+        assertThat(shard.root()).doesNotExist();
+    }
+
+    @Test
+    void theDayOnWhichTheClusterWasCreatedAgainIsNoReasonToStay(@TempDir Path root) throws IOException {
+        ShardDirectory shard = new ShardDirectory(Files.createDirectory(root.resolve("0")));
+        Files.createFile(shard.archive(12));
+        DayPlan plan = new DayPlan(12, Calibration.of(Settings.DEFAULT.privacy()), new DaySecret("0".repeat(64)));
+        Day day = new Day(plan, Duration.ZERO, Duration.ZERO, 0, 1, 0, false, null);
+        Schedule closed =
+                lacking(12, 0).withDays(0, List.of(day.closedWith(new Publication(Minutes.lastOf(12), List.of(0L)))));
+
+        shard.deleteAfterMove(lacking(12, 0).withDays(0, List.of(day.closedWith(null))));
+        shard.deleteAfterMove(closed.with(LostDays.between(12, 13)));
+        assertThat(shard.archives()).containsExactly(12);
+
+        shard.deleteAfterMove(closed);
         assertThat(shard.root()).doesNotExist();
     }
 
