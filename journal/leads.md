@@ -10,6 +10,9 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - Stored format 3 has no folder in `cli/src/test/formats` yet. Its next release has a new salt, so that test needs fixed tags after the restart.
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
+- By reading, one clock that is over 7 days ahead voids its node's founding permit.
+- By reading, `/readyz` gives 200 after 30 s although a counter copy still catches up from the ledgers' rows.
+- Not run by the last tester of the core: over 12 nodes, cells, full memory, overload, counters in scratch files, sync errors that pass, a steady clock that freezes, a rollback of all disks.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 
 ## Backups and the operator's tools
