@@ -2,6 +2,7 @@ package hushcount.privacy;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.fixtures.KnownBug;
 import hushcount.privacy.SimulatedDay.Reading;
@@ -204,6 +205,63 @@ class EstimateErrorsTest {
         if (mostlyShown) {
             assertMostlyShown(totals);
         }
+    }
+
+    @Test
+    @KnownBug(ids = "A41", shownBy = "outside the interval")
+    void aKeyOfTheFirstHourStaysInItsInterval() {
+        assertHold("a key of the first hour", read(ordinaryDays(), day -> totals(day.playedOnly(0, 1, 0.003))));
+    }
+
+    @Test
+    @KnownBug(ids = "A41", shownBy = "outside the interval")
+    void aKeyOfOneHourAtNoonStaysInItsInterval() {
+        assertHold("a key of noon", read(ordinaryDays(), day -> totals(day.playedOnly(12, 13, 0.003))));
+    }
+
+    @Test
+    @KnownBug(ids = "A42", shownBy = UNFLAGGED)
+    void aSumOfSmallNightKeysIsCloseOrFlagged() {
+        days(draw -> new SimulatedDay(CALIBRATION, 400, 90_000, SAMPLE, draw, 0, 0))
+                .forEach(day -> assertCloseOrFlagged(sum(day.manyPlayedOnly(100, 0, 3, 7e-5), LAST)));
+    }
+
+    @Test
+    @KnownBug(ids = "A43", shownBy = "outside the interval")
+    void aHitOfASmallRegionOfHeavierListenersStaysInItsInterval() {
+        assertHold("the hit", hitOfASmallRegion(20));
+    }
+
+    @Test
+    void aHitOfASmallRegionThatListensLikeTheRestStaysInItsInterval() {
+        assertHold("the hit", hitOfASmallRegion(200));
+    }
+
+    @Test
+    @KnownBug(ids = "A44", shownBy = "a large key is null")
+    void largeKeysAreShownWhereEveryoneRepeatsAFavourite() {
+        Reading key = new SimulatedDay(CALIBRATION, 12, 2e6, SAMPLE, FIRST_DRAW, 0, 0, 1)
+                .loopedBy(0.01)
+                .at(LAST);
+        assertThat(key.estimate().value()).isCloseTo(key.raw(), withinPercentage(10));
+        assertThat(key.estimate().withheld()).as("a large key is null").isFalse();
+    }
+
+    private static List<Reading> hitOfASmallRegion(int eventsElsewhere) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 200, 6000, SAMPLE, draw, 0, 0, 0.04)
+                .asRegionBeside(new SimulatedDay(CALIBRATION, eventsElsewhere, 114_000, SAMPLE, draw, 0, 0)));
+        return read(days, day -> totals(day.looped()));
+    }
+
+    private static List<SimulatedDay> ordinaryDays() {
+        return days(draw -> new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0));
+    }
+
+    private static Reading sum(List<Track> keys, int minute) {
+        return keys.stream()
+                .map(key -> key.at(minute))
+                .reduce((one, other) -> new Reading(one.raw() + other.raw(), one.estimate().plus(other.estimate())))
+                .orElseThrow();
     }
 
     private static List<SimulatedDay> days(IntFunction<SimulatedDay> ofDraw) {

@@ -21,11 +21,13 @@ final class SimulatedDay {
     private final long[] counted = new long[MINUTES];
     private final long[] allLooped = new long[MINUTES];
     private final long[] countedLooped = new long[MINUTES];
+    private final Additions additions = new Additions();
+    private final Calibration calibration;
     private final double scale;
     private final Publisher publisher;
     private final long[] raw;
     private final long[] counts;
-    private final Estimator estimator;
+    private Estimator estimator;
 
     SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
         this(calibration, meanEvents, listeners, SAMPLE);
@@ -53,10 +55,7 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare) {
-        List<byte[]> tallyKeys = Tallies.keys(calibration.parameters(), 0, List.of());
-        Additions additions = new Additions();
-        long[][] tallies = Arrays.copyOf(additions.tallies, tallyKeys.size());
-        long[][] activity = additions.activity;
+        this.calibration = calibration;
         SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
         for (int listener = 0; listener < sample; listener++) {
@@ -89,17 +88,36 @@ final class SimulatedDay {
         scale = listeners / sample;
         raw = running(all, scale * KEY_SHARE);
         counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
-        Arrays.setAll(
-                tallies, tier -> Fixtures.published(publisher, tallyKeys.get(tier), running(tallies[tier], scale)));
-        Arrays.setAll(
-                activity,
-                level -> Fixtures.published(publisher, Activity.keys().get(level), running(activity[level], scale)));
+        estimator = everyones(List.of(this));
+    }
+
+    /** From the tallies and the activity of these audiences together. */
+    private Estimator everyones(List<SimulatedDay> audiences) {
+        long[][] activity = published(Activity.keys(), audiences, added -> added.activity);
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
-        estimator = new Estimator(
+        return new Estimator(
                 calibration,
                 0,
-                (tier, minute) -> tallies[tier][minute],
+                tallies(List.of(), audiences),
                 (position, minute) -> activity[levels.get(position)][minute]);
+    }
+
+    private Estimator.Published tallies(List<String> group, List<SimulatedDay> audiences) {
+        long[][] tiers = published(Tallies.keys(calibration.parameters(), 0, group), audiences, added -> added.tallies);
+        return (tier, minute) -> tiers[tier][minute];
+    }
+
+    private long[][] published(List<byte[]> keys, List<SimulatedDay> audiences, Function<Additions, long[][]> byKey) {
+        long[][] values = new long[keys.size()][MINUTES];
+        for (int position = 0; position < keys.size(); position++) {
+            long[] sum = values[position];
+            for (SimulatedDay audience : audiences) {
+                long[] own = running(byKey.apply(audience.additions)[position], audience.scale);
+                Arrays.setAll(sum, minute -> sum[minute] + own[minute]);
+            }
+            Fixtures.published(publisher, keys.get(position), sum);
+        }
+        return values;
     }
 
     private static long[] running(long[] byMinute, double scale) {
@@ -108,6 +126,12 @@ final class SimulatedDay {
         return Arrays.stream(totals)
                 .map(total -> Math.round(scale * (double) total))
                 .toArray();
+    }
+
+    /** From now on, this audience is one region, and the other is everyone else. */
+    SimulatedDay asRegionBeside(SimulatedDay rest) {
+        estimator = everyones(List.of(this, rest)).ofGroup(tallies(List.of("SE"), List.of(this)));
+        return this;
     }
 
     long raw(int minute) {
@@ -149,12 +173,23 @@ final class SimulatedDay {
 
     /** A key that has this share of the events from one hour up to another, and no others. */
     Track playedOnly(int fromHour, int toHour, double share) {
+        return playedOnly(2, fromHour, toHour, share);
+    }
+
+    /** So many of those, each with noise of its own. */
+    List<Track> manyPlayedOnly(int keys, int fromHour, int toHour, double share) {
+        return IntStream.range(0, keys)
+                .mapToObj(key -> playedOnly(3 + key, fromHour, toHour, share))
+                .toList();
+    }
+
+    private Track playedOnly(int key, int fromHour, int toHour, double share) {
         Function<long[], long[]> ofKey = events -> running(
                 IntStream.range(0, MINUTES)
                         .mapToLong(at -> at / 60 >= fromHour && at / 60 < toHour ? events[at] : 0)
                         .toArray(),
                 scale * share);
-        return new Track(ofKey.apply(all), ofKey.apply(counted));
+        return new Track(key, ofKey.apply(all), ofKey.apply(counted));
     }
 
     Reading playedOnly(int fromHour, int toHour, double share, int minute) {
@@ -169,7 +204,12 @@ final class SimulatedDay {
     }
 
     Track looped() {
-        return new Track(running(allLooped, scale), running(countedLooped, scale));
+        return loopedBy(1);
+    }
+
+    /** Where listeners repeat different keys, the one that this share of them repeats. */
+    Track loopedBy(double share) {
+        return new Track(running(allLooped, scale * share), running(countedLooped, scale * share));
     }
 
     Estimate change(int since, int minute) {
