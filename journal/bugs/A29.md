@@ -14,7 +14,7 @@ the value on, it is null. The value is not raised, since nothing shows how many 
 the last one's hours are 85% null (44%). Fixed caps count no listeners, so there a key with over 2% of its region's events is often null.
 
 **Left.** A key that a small part of the listeners repeat cannot be told from one that many play once: that is [A14](A14.md). Estimates that are shown can be between two and three times too low, within their intervals.
-For a key of the first hour alone on an ordinary day, a fifth of the readings lie under the interval, as before, and so can a key of a short stretch in mid-period.
+For a key of the first hour alone on an ordinary day, a fifth of the readings lie under the interval, as before, and so can a key of a short stretch in mid-period: that is [A41](A41.md).
 
 **Test.** `EstimateErrorsTest.aHitThatOrdinaryListenersRepeatStaysInItsInterval`, and `whatIsShownIsCloseAndWithinItsInterval`, whose limits are now shares of the readings shown. The rules were fitted on draws 0 to 39,
 and the tests use 100 to 111. The late key's noise was added after those had failed, and the margin on a group's refusals was chosen with them in view.

@@ -2,7 +2,7 @@
 
 **Open. Found by** a model that tried to break the fix of [A40](A40.md), and had not written it. That fix brought it.
 
-**How it showed.** On a node, 500,000 listeners each played three favourites of 300 tracks, 24 times in all on average. No bot played, and the caps refused 57%. Totals were null from 19:59 on, for the largest track
+**How it showed.** On a node, 500,000 listeners each played three favourites of 300 tracks, 24 times in all on average. No bot played, and the caps refused 57%. Totals were null in 5 of 22 hourly readings, the last among them, for the largest track
 and for the sum of 200, and so were half of the changes over 12 hours. Before the fix none was null, and the day's totals were within 1%: 121,607 for 122,213. With 12 plays each, none is null.
 
 **Cause.** `KeyCapLosses.widen` saturates every key once over half of all events were refused for no want of points. It cannot tell a few bots on one key from everyone's repeats on all keys.

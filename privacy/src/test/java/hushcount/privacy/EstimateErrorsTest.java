@@ -260,7 +260,8 @@ class EstimateErrorsTest {
     private static Reading sum(List<Track> keys, int minute) {
         return keys.stream()
                 .map(key -> key.at(minute))
-                .reduce((one, other) -> new Reading(one.raw() + other.raw(), one.estimate().plus(other.estimate())))
+                .reduce((one, other) ->
+                        new Reading(one.raw() + other.raw(), one.estimate().plus(other.estimate())))
                 .orElseThrow();
     }
 
