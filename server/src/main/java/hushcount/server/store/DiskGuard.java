@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 public final class DiskGuard {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
     private static final int RESERVE_DIVISOR = 8;
+    private static final int FLOOR_DIVISOR = 32;
 
     private final LongSupplier freeBytes;
     private final long reserveBytes;
@@ -55,7 +56,7 @@ public final class DiskGuard {
     }
 
     /** What is free beyond the reserve, and not claimed. */
-    public synchronized long unclaimedBytes() {
+    private long unclaimedBytes() {
         return roomBytes() - allClaimedBytes();
     }
 
@@ -68,6 +69,21 @@ public final class DiskGuard {
         // An eighth more is for the logs, which go on growing.
         boolean fits = allClaimedBytes() + bytes + bytes / 8 <= freeBytes()
                 && (bytes <= replacedBytes || bytes - replacedBytes <= unclaimedBytes());
+        if (fits) {
+            claimedBytes.put(claimant, bytes);
+        }
+        return fits;
+    }
+
+    /** What is free and not claimed, down to the floor: the last of the reserve, which is kept for the logs. */
+    synchronized long unclaimedAboveFloorBytes() {
+        return freeBytes() - reserveBytes / FLOOR_DIVISOR - allClaimedBytes();
+    }
+
+    /** Like {@link #claim}, for a file that a release may wait for. It may use the reserve down to the floor. */
+    synchronized boolean claimAboveFloor(Object claimant, long bytes) {
+        release(claimant);
+        boolean fits = bytes <= unclaimedAboveFloorBytes();
         if (fits) {
             claimedBytes.put(claimant, bytes);
         }

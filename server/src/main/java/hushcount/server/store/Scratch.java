@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Room on disk, beyond its reserve, for what a state machine would rather not hold in memory. Its files have no names, so
- * nothing outlasts the process.
+ * Room on disk for what a state machine would rather not hold in memory. Its files have no names, so nothing outlasts the
+ * process. They may use the disk's reserve down to its floor, since a state that ran with them may not fit without.
  */
 public class Scratch {
     private static final Logger LOG = LoggerFactory.getLogger(Scratch.class);
@@ -54,7 +54,7 @@ public class Scratch {
     /** A file for so many bytes. There is none if they do not fit, or from a failed write until {@link #forgetFailure}. */
     public Optional<Space> open(long bytes) {
         Object claimant = new Object();
-        if (failed || !disk.claim(claimant, bytes, 0)) {
+        if (failed || !disk.claimAboveFloor(claimant, bytes)) {
             return Optional.empty();
         }
         try {
@@ -75,7 +75,7 @@ public class Scratch {
     public synchronized long overflowOf(long bytes) {
         long expected =
                 expectedBytes.values().stream().mapToLong(Long::longValue).sum();
-        return bytes == 0 ? 0 : bytes - Math.clamp(disk.unclaimedBytes() - expected, 0, bytes);
+        return bytes == 0 ? 0 : bytes - Math.clamp(disk.unclaimedAboveFloorBytes() - expected, 0, bytes);
     }
 
     /** Returns the overflow of a load, and keeps other loads from counting on its room until {@link #expectNothing}. */

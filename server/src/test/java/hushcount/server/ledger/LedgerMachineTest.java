@@ -43,6 +43,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long T0 = Minutes.startMillis(NOON);
     private static final int LISTENERS = 5000;
     private static final long RESERVE_BYTES = 1 << 30;
+    private static final long FLOOR_BYTES = RESERVE_BYTES / 32;
     private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
     private static final DayRules RULES = Fixtures.rules(DAY, new Caps(100, 2, 0));
 
@@ -169,12 +170,37 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     }
 
     @Test
-    void atTheDisksReserveIdsCountAsMemoryUntilThereIsRoom() throws Exception {
+    void withinTheDisksReserveALoadNeedsNoMoreMemoryThanOnAnEmptyDisk() throws Exception {
+        List<Event> events = heavyEvents();
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (var machine = machine(1)) {
+            beginWithLargeCaps(machine);
+            assertThat(countIn(machine, events, Verdict.COUNTED)).isEqualTo(events.size());
+            machine.snapshot(snapshot).write();
+            Manifest.seal(snapshot);
+            machine.unload();
+            assertThat(machine.mayLoad(Optional.of(snapshot))).isTrue();
+            long asked = loadBytes;
+            machine.restore(snapshot);
+            long taken = machine.listenerBytes();
+            machine.unload();
+
+            freeBytes = 2 * FLOOR_BYTES;
+            assertThat(machine.mayLoad(Optional.of(snapshot))).isTrue();
+            assertThat(loadBytes).isEqualTo(asked);
+            machine.restore(snapshot);
+            assertThat(machine.listenerBytes()).isEqualTo(taken);
+            assertThat(countIn(machine, events, Verdict.DUPLICATE)).isEqualTo(events.size());
+        }
+    }
+
+    @Test
+    void atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom() throws Exception {
         List<Event> events = heavyEvents();
         long idBytes = 8L * events.size();
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         try (var machine = machine(1)) {
-            freeBytes = RESERVE_BYTES;
+            freeBytes = FLOOR_BYTES;
             beginWithLargeCaps(machine);
             assertThat(countIn(machine, events, Verdict.COUNTED)).isEqualTo(events.size());
             machine.snapshot(snapshot).write();
@@ -187,7 +213,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             freeBytes = Long.MAX_VALUE;
             assertThat(machine.putOffBytes()).isLessThan(loadBytes - idBytes);
 
-            freeBytes = RESERVE_BYTES;
+            freeBytes = FLOOR_BYTES;
             machine.restore(snapshot);
             while (machine.tidySome()) {}
             assertThat(root.resolve("ids")).doesNotExist();

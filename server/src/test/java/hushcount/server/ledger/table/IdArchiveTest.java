@@ -84,7 +84,7 @@ class IdArchiveTest {
 
     @Test
     void twoLoadsDoNotCountOnTheSameDisk() {
-        var scratch = new Scratch(work, new DiskGuard(() -> 1000, 700));
+        var scratch = new Scratch(work, new DiskGuard(() -> 400, 3200));
         assertThat(scratch.expect("first", 200)).isZero();
         assertThat(scratch.expect("second", 200)).isEqualTo(100);
         scratch.expectNothing("first");
