@@ -15,4 +15,22 @@ In one of the two with a node killed, one copy failed once for lack of space and
 
 **Cost.** At the reserve an id takes 10 bytes more of memory. A node that has neither the disk nor the memory puts the load off.
 
-**Tests.** `IdArchiveTest` and `LedgerMachineTest.atTheDisksReserveIdsCountAsMemoryUntilThereIsRoom`.
+**Tests.** `IdArchiveTest` and `LedgerMachineTest.atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom`.
+
+## That fix stopped releases on a disk with room
+
+**Found by** a model that tried to break it, and had not written it. The build before that fix passes the same runs.
+
+**How it showed.** A node of 450 MiB held 23 million events, with 210 MiB of ids in scratch files. Its disk of 6 GiB was just inside the reserve, with 749 MiB free. After a restart one ledger lacked the memory to load,
+and nothing was published until room was made. Three such nodes stopped when one was killed after a power cut.
+
+**Cause.** Scratch files could use only the room beyond the reserve, so the ids counted as memory, and a state that had run well no longer fitted.
+
+**Fix.** Scratch files of ids may use the reserve down to a floor, a 32nd of its fixed part and so at most 64 MiB. Only then does memory hold them. This goes for every copy, since a spare one is needed at the next fault.
+
+**Seen.** The one node published 13 s after the restart, and a smaller one after 8 s. The three published 13 s after the cut and 2 s after the kill. The three runs with 6 MiB free still published every minute.
+In the one with a node killed, a copy again failed once for lack of space and started again; see [the leads](../leads.md).
+
+**Cost.** Ids can take room that the reserve kept for a snapshot. A node that has neither disk above the floor nor the memory still puts the load off.
+
+**Test.** `LedgerMachineTest.withinTheDisksReserveALoadNeedsNoMoreMemoryThanOnAnEmptyDisk`.
