@@ -20,11 +20,16 @@ final class Bridge {
     private final Set<Set<String>> rollups;
 
     Bridge(Stop stop, DayKeys shown, Catalogue catalogue) {
+        this(Naming.ofTotals(List.of(stop), catalogue), shown, catalogue);
+        rollups.removeAll(Naming.ofChanges(List.of(stop), catalogue).rollups());
+    }
+
+    /** For all of the naming's rollups, whenever they began. */
+    Bridge(Naming ofTotal, DayKeys shown, Catalogue catalogue) {
         this.shown = shown;
         this.catalogue = catalogue;
-        ofTotal = Naming.ofTotals(List.of(stop), catalogue);
+        this.ofTotal = ofTotal;
         rollups = new HashSet<>(ofTotal.rollups());
-        rollups.removeAll(Naming.ofChanges(List.of(stop), catalogue).rollups());
         rollups.removeIf(fields -> fields.contains(catalogue.field()));
     }
 

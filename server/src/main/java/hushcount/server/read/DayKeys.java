@@ -22,6 +22,10 @@ record DayKeys(Day day) {
         return day.plan().calibration().parameters().keys();
     }
 
+    boolean has(Set<String> fields) {
+        return day.plan().calibration().parameters().indexOfKey(fields) >= 0;
+    }
+
     /** The key or rollup that has exactly these fields. */
     int keyIndex(Set<String> fields) {
         int index = day.plan().calibration().parameters().indexOfKey(fields);

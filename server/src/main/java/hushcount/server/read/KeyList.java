@@ -4,8 +4,10 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +48,12 @@ final class KeyList {
     /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
     private int named;
 
+    /** The keys that the request gives themselves, rather than by their details. */
+    private final BitSet spelledOut = new BitSet();
+
+    private boolean byItems;
+    private long reserved;
+
     KeyList(Release release, Naming naming, Catalogue catalogue, List<String> groupBy, Room room) {
         this.room = room;
         this.release = release;
@@ -62,6 +70,25 @@ final class KeyList {
     /** In the order of their first keys. */
     List<Group> groups() {
         return groups;
+    }
+
+    /** Whether a sum would have an item twice: in a rollup's key, and in another. */
+    boolean hasOverlaps() {
+        return new Overlaps(release.keys(), naming, catalogue, positions.keySet())
+                .existAmong(Set.copyOf(keyIndexes.values()));
+    }
+
+    /** Forgets its keys. From now on, a rollup's key stands for its items if the catalogue has any. */
+    void restartByItems() {
+        byItems = true;
+        encoded.clear();
+        memberships.clear();
+        byLabels.clear();
+        positions.clear();
+        spelledOut.clear();
+        named = 0;
+        room.reuse(reserved);
+        reserved = 0;
     }
 
     /** To be called after the last key. */
@@ -83,12 +110,11 @@ final class KeyList {
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
     void add(Map<String, String> given) {
-        Set<String> fields = naming.fieldsIn(given.keySet(), groupBy);
+        Set<String> fields = 
+                byItems && hasItems(given) ? naming.fields() : naming.fieldsIn(given.keySet(), groupBy, catalogue);
         Map<String, String> wanted = catalogue.chosenBy(given, fields);
         if (wanted.isEmpty()) {
-            if (!addOne(given, fields, wanted)) {
-                throw new Refusal(400, "It repeats an earlier key, whose noise would count twice.");
-            }
+            addOne(given, fields, wanted);
             return;
         }
         Iterator<String> items = catalogue.itemsWith(wanted).iterator();
@@ -106,22 +132,35 @@ final class KeyList {
             Map<String, String> one = new HashMap<>(given);
             one.keySet().removeAll(wanted.keySet());
             one.put(catalogue.field(), items.next());
-            // Two artists that are both asked for may share a track.
-            var _ = addOne(one, fields, wanted);
+            addOne(one, fields, wanted);
         }
+    }
+
+    private boolean hasItems(Map<String, String> given) {
+        Map<String, String> wanted = catalogue.chosenBy(given, naming.fields());
+        Set<String> itemFields = new HashSet<>(given.keySet());
+        itemFields.retainAll(naming.fields());
+        itemFields.add(catalogue.field());
+        return !wanted.isEmpty()
+                && release.keys().has(itemFields)
+                && catalogue.itemsWith(wanted).findAny().isPresent();
+    }
+
+    private void reserve(long bytes) {
+        room.reserve(bytes);
+        reserved += bytes;
     }
 
     private Group groupOf(List<String> labels) {
         byte[] packed = Group.pack(labels);
         return byLabels.computeIfAbsent(ByteBuffer.wrap(packed), _ -> {
             Group group = new Group(packed);
-            room.reserve(BYTES_PER_POSITION + group.heapBytes());
+            reserve(BYTES_PER_POSITION + group.heapBytes());
             return group;
         });
     }
 
-    /** False if the key was in all of these groups already. */
-    private boolean addOne(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
+    private void addOne(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
         for (String name : groupBy) {
             if (catalogue.describes(name, fields)
                     && details.joins(given.getOrDefault(catalogue.field(), ""), name, given.getOrDefault(name, ""))) {
@@ -135,18 +174,23 @@ final class KeyList {
         List<Group> own = List.copyOf(details.groupsOf(given, wanted, groupBy).stream()
                 .map(this::groupOf)
                 .toList());
-        room.reserve((long) BYTES_PER_MEMBERSHIP * own.size());
+        reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
         given.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
         byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(given.keySet(), release.keys()::keyIndex), given);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
+        int position = earlier == null ? encoded.size() : earlier;
         if (earlier == null) {
-            room.reserve(BYTES_PER_KEY + key.length);
+            reserve(BYTES_PER_KEY + key.length);
             encoded.add(key);
             memberships.add(own);
-            return true;
+        } else if (!join(position, own) && wanted.isEmpty() && spelledOut.get(position)) {
+            // An artist may share a track with any other key, so only one that is spelled out twice is a mistake.
+            throw new Refusal(400, "It repeats an earlier key, whose noise would count twice.");
         }
-        return join(earlier, own);
+        if (wanted.isEmpty()) {
+            spelledOut.set(position);
+        }
     }
 
     /** False if the key was in all of these groups already. */
@@ -155,12 +199,12 @@ final class KeyList {
         int before = own.size();
         if (own instanceof Set<Group>) {
             own.addAll(more);
-            room.reserve((long) BYTES_PER_SET_MEMBER * (own.size() - before));
+            reserve((long) BYTES_PER_SET_MEMBER * (own.size() - before));
             return own.size() > before;
         }
         List<Group> all = Stream.concat(own.stream(), more.stream()).distinct().toList();
         boolean many = all.size() > MOST_LISTED_GROUPS;
-        room.reserve(many ? (long) BYTES_PER_SET_MEMBER * all.size() : 0);
+        reserve(many ? (long) BYTES_PER_SET_MEMBER * all.size() : 0);
         memberships.set(key, many ? new LinkedHashSet<>(all) : all);
         return all.size() > before;
     }

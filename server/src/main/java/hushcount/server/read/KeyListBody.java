@@ -149,6 +149,10 @@ public final class KeyListBody {
     KeyList keysOf(Release release, Naming naming, Catalogue catalogue, Room room) {
         KeyList keys = new KeyList(release, naming, catalogue, groupBy == null ? List.of() : groupBy, room);
         forEachKey(keys::add);
+        if (keys.hasOverlaps()) {
+            keys.restartByItems();
+            forEachKey(keys::add);
+        }
         keys.finish();
         return keys;
     }

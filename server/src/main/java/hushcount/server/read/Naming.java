@@ -37,9 +37,9 @@ record Naming(Set<String> fields, Set<Set<String>> rollups) {
 
     /**
      * The names that are key fields in a key which gives these, some of which may only be labels for its groups. A rollup cannot
-     * be divided by a name that the key lacks.
+     * be divided by a name that the key lacks, nor narrowed by another of the catalogue's columns.
      */
-    Set<String> fieldsIn(Set<String> given, List<String> groupBy) {
+    Set<String> fieldsIn(Set<String> given, List<String> groupBy, Catalogue catalogue) {
         Set<String> all = new HashSet<>(fields);
         rollups.stream()
                 .filter(rollup -> given.containsAll(rollup)
@@ -47,12 +47,14 @@ record Naming(Set<String> fields, Set<Set<String>> rollups) {
                         && given.stream()
                                 .allMatch(name ->
                                         rollup.contains(name) || (groupBy.contains(name) && !fields.contains(name))))
+                .filter(rollup -> rollup.contains(catalogue.field())
+                        || given.stream().allMatch(name -> rollup.contains(name) || !catalogue.describes(name, fields)))
                 .forEach(all::addAll);
         return all;
     }
 
     boolean asksForSum(Map<String, String> key, Catalogue catalogue) {
-        return !catalogue.chosenBy(key, fieldsIn(key.keySet(), List.of())).isEmpty();
+        return !catalogue.chosenBy(key, fieldsIn(key.keySet(), List.of(), catalogue)).isEmpty();
     }
 
     private static Set<Set<String>> keysOf(Release day) {

@@ -8,6 +8,8 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -15,6 +17,7 @@ import tools.jackson.databind.JsonNode;
 class ChangedKeysTest extends WithStagedNode {
     private static final List<String> KEY = List.of("track", "region");
     private static final String ADA = "artist=Ada&region=US";
+    private static final String LOW_TIDE = "{'album':'Low Tide','region':'US'}";
     private static final int YESTERDAY = 0;
     private static final int TODAY = 1;
 
@@ -176,6 +179,76 @@ class ChangedKeysTest extends WithStagedNode {
         }
         assertThat(node.get(risers + "&artist=Bo").json().required("rows")).isEmpty();
         assertThat(node.get(risers + "&group_by=region").refusal()).matches("400 .*must name artist.*");
+    }
+
+    @Test
+    void anArtistsAlbumCanBeGroupedByAlbumBesideTheRollup() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide\nother,Ada,Live");
+        String key = "{'artist':'Ada','album':'Low Tide','region':'US'}";
+
+        for (String groups : List.of("'album'", "'artist','album'")) {
+            var answer = node.ask("/v1/counts", "{'group_by':[" + groups + "],'keys':[" + key + "]}");
+            assertThat(answer.status()).isEqualTo(200);
+            assertThat(answer.json().at("/rows/0/count"))
+                    .isEqualTo(node.get("/v1/counts?" + HIT).json().required("count"));
+        }
+    }
+
+    @Test
+    void aTrackThatAnArtistSharesWithAnotherKeyIsInASumOnce() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide\nother,Ada,Live\nthird,Bo,Low Tide");
+
+        assertSumsAreOfTracks(key("Ada") + "," + LOW_TIDE, "hit", "other", "third");
+        assertSumsAreOfTracks(key("Ada") + "," + track("hit"), "hit", "other");
+        assertSumsAreOfTracks(track("hit") + "," + key("Ada"), "hit", "other");
+        assertThat(node.ask("/v1/counts", "{'keys':[" + key("Ada") + "," + track("hit") + "," + track("hit") + "]}")
+                        .refusal())
+                .contains("keys[2]: It repeats");
+    }
+
+    @Test
+    void andSoIsOneThatTwoRollupsShare() throws Exception {
+        plan(
+                TODAY,
+                StagedNode.parameters(
+                        KEY,
+                        List.of(
+                                new KeySpec(List.of("album", "region"), 0.2),
+                                new KeySpec(List.of("artist", "region"), 0.2))));
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist,album\nhit,Ada,Low Tide\nother,Ada,Live\n");
+
+        assertSumsAreOfTracks(key("Ada") + "," + LOW_TIDE, "hit", "other");
+    }
+
+    @Test
+    void anArtistKeepsTheRollupsCountBesideAnothersTrackOrIfTheCatalogueLacksHer() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide\nother,Bo,Live");
+
+        assertThat(node.ask("/v1/counts", "{'keys':[" + key("Ada") + "," + track("other") + "]}")
+                        .json()
+                        .at("/rows/0/count"))
+                .isEqualTo(node.get("/v1/counts?" + ADA).json().required("count"));
+        assertThat(node.ask("/v1/counts", "{'keys':[" + key("Cy") + "," + key("Ada") + "," + LOW_TIDE + "]}")
+                        .json()
+                        .at("/rows/0/count"))
+                .isEqualTo(node.get("/v1/counts?artist=Cy&region=US").json().required("count"));
+    }
+
+    private void assertSumsAreOfTracks(String keys, String... tracks) throws Exception {
+        String ofTracks = Stream.of(tracks).map(ChangedKeysTest::track).collect(Collectors.joining(","));
+        for (String period : List.of("", "'since':'330m',")) {
+            String question = "{" + period + "'group_by':['region'],'keys':[%s]}";
+            JsonNode answer = node.ask("/v1/counts", question.formatted(keys)).json();
+            JsonNode expected = node.ask("/v1/counts", question.formatted(ofTracks)).json();
+            for (String figure : List.of("/sum/keys", "/sum/count", "/sum/change", "/rows/0/count", "/rows/0/change")) {
+                assertThat(answer.at(figure)).as(figure).isEqualTo(expected.at(figure));
+            }
+            assertThat(answer.at("/sum/keys").asInt()).isEqualTo(tracks.length);
+        }
+    }
+
+    private static String track(String track) {
+        return "{'track':'" + track + "','region':'US'}";
     }
 
     private void beginArtistRollupToday(String catalogue) throws Exception {

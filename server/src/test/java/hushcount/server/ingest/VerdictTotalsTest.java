@@ -3,6 +3,7 @@ package hushcount.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.identity.Genesis;
@@ -102,6 +103,25 @@ class VerdictTotalsTest extends StagedViews {
     @Test
     void totalsAreNotCalledCompleteUntilAPeerHasAnswered() throws IOException {
         assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("not heard yet");
+    }
+
+    @Test
+    @KnownBug(ids = "A54", shownBy = "the losses of totals that shrank")
+    void aWholeFolderThatWasPutBackIsALossInAClusterOfOne() throws IOException {
+        start().close();
+        List<Path> files = List.of(folder.resolve("started"), folder.resolve("ingest/losses"));
+        List<byte[]> old = List.of(Files.readAllBytes(files.get(0)), Files.readAllBytes(files.get(1)));
+        try (VerdictTotals totals = start()) {
+            totals.add(TODAY, VerdictsBySource.of("fleet", List.of(new Verdicts(1))));
+        }
+        Files.delete(folder.resolve("ingest").resolve(Minutes.formatDay(TODAY)));
+        Files.write(files.get(0), old.get(0));
+        Files.write(files.get(1), old.get(1));
+        try (VerdictTotals totals = start()) {
+            assertThat(totals.of(TODAY).join().losses())
+                    .as("the losses of totals that shrank")
+                    .isNotEmpty();
+        }
     }
 
     @Test
