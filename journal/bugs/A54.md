@@ -12,7 +12,7 @@ Until half of them have answered, `losses` says that the node has not heard yet.
 **Rejected.** A file's identity would call every moved folder a loss, and miss a disk image. Placements do not show a node whose shards have moved off since.
 
 **What is left.** Nobody is left to tell if the controller's other nodes went back too, or in a cluster of one. An old folder that is started and stopped cleanly before any peer has answered
-can catch up with the count. All three are by reading.
+can catch up with the count. The two cases with peers are by reading; `aWholeFolderThatWasPutBackIsALossInAClusterOfOne` shows the cluster of one, and is marked `@KnownBug`.
 
 **Cost.** At each start, up to three small calls, each with a synced write. A new file, `ingest/starts`, and an optional field in `ingest/losses`.
 

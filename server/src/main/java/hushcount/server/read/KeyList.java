@@ -110,7 +110,7 @@ final class KeyList {
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
     void add(Map<String, String> given) {
-        Set<String> fields = 
+        Set<String> fields =
                 byItems && hasItems(given) ? naming.fields() : naming.fieldsIn(given.keySet(), groupBy, catalogue);
         Map<String, String> wanted = catalogue.chosenBy(given, fields);
         if (wanted.isEmpty()) {

@@ -54,7 +54,9 @@ record Naming(Set<String> fields, Set<Set<String>> rollups) {
     }
 
     boolean asksForSum(Map<String, String> key, Catalogue catalogue) {
-        return !catalogue.chosenBy(key, fieldsIn(key.keySet(), List.of(), catalogue)).isEmpty();
+        return !catalogue
+                .chosenBy(key, fieldsIn(key.keySet(), List.of(), catalogue))
+                .isEmpty();
     }
 
     private static Set<Set<String>> keysOf(Release day) {

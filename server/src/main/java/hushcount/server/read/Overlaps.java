@@ -29,7 +29,8 @@ final class Overlaps {
         for (int rollup : rollups) {
             Set<String> itemFields = bridge.itemFieldsOf(rollup);
             Stream<Integer> others = rollups.stream()
-                    .filter(other -> other < rollup && bridge.itemFieldsOf(other).equals(itemFields));
+                    .filter(other ->
+                            other < rollup && bridge.itemFieldsOf(other).equals(itemFields));
             if (Stream.concat(Stream.of(day.keyIndex(itemFields)), others)
                     .anyMatch(other -> keyIndexes.contains(other) && share(other, rollup))) {
                 return true;

@@ -239,7 +239,8 @@ class ChangedKeysTest extends WithStagedNode {
         for (String period : List.of("", "'since':'330m',")) {
             String question = "{" + period + "'group_by':['region'],'keys':[%s]}";
             JsonNode answer = node.ask("/v1/counts", question.formatted(keys)).json();
-            JsonNode expected = node.ask("/v1/counts", question.formatted(ofTracks)).json();
+            JsonNode expected =
+                    node.ask("/v1/counts", question.formatted(ofTracks)).json();
             for (String figure : List.of("/sum/keys", "/sum/count", "/sum/change", "/rows/0/count", "/rows/0/change")) {
                 assertThat(answer.at(figure)).as(figure).isEqualTo(expected.at(figure));
             }
