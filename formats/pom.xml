@@ -29,5 +29,9 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-fixtures</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,5 +23,11 @@ A model that tested the commands, and had not written this fix, gave one title o
 A row of another width is now a header only if records came before it, none of them spelled a column's name, and a sound record that is not like a header follows it. Else it is refused by its line.
 So a joined file of other columns without records is refused too. **Test:** `aRaggedRecordThatSpellsColumnNamesIsNoHeader`.
 
-The same model joined a file with semicolons to one of a single column, and one whose header spelled the only field in another case. Both headers were read as keys. The first is now a header, and the second is refused.
-That also refuses a look-up by one field whose file has, after other records, a first cell such as the title "Track". **Tests:** `theLaterHeaderOfAFileOfOneFieldIsNoKey` and `aRowThatSpellsTheOnlyFieldInAnotherCaseIsRefusedUnlessRecordsDoSo`.
+The same model joined a file with semicolons to one of a single column, and its header was read as a key. Such a line is now refused, unless it is in quotes.
+**Test:** `aHeaderWithAnotherSeparatorAfterAFileOfOneColumnIsRefused`.
+
+## Still open: one field, spelled in another case
+
+Under `track,title`, the joined header `Name,Track` is read as the key `Name`. A first fix took any cell that spells the only field for a sign of a header. A model that tested it showed that this refused
+an ordinary export with the records `t1,Video` and `t2,Track`, and misread ids such as `Track|Live`. It was undone: those two rows and that header cannot be told apart, and the export is far commoner.
+**Tests:** `recordsOfOneFieldMayHoldItsName`. `aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey` is expected to fail.

@@ -101,6 +101,10 @@ final class CsvHeader {
         return names.stream().map(CsvHeader::folded).sorted().toList();
     }
 
+    boolean isSpellingOfFirstSource(String cell) {
+        return columnOfSource[0] != ABSENT && names.get(columnOfSource[0]).equals(cell);
+    }
+
     /** "Event ID" and "eventId" are {@code event_id}. */
     static String folded(String name) {
         return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package hushcount.formats.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Supplier;
 import hushcount.formats.input.ParsedEvent.Value;
 import hushcount.wire.EventRules;
 import java.io.ByteArrayInputStream;
@@ -190,15 +191,11 @@ final class CsvReader implements EventReader {
         }
         List<String> cells = namesIn(wholeRow);
         if (keyRows != null) {
-            // A file of one column shows no separator, so a file that was joined to it may have any.
-            List<String> cut = cells.size() == 1 ? CsvHeader.splitAtAnySeparator(cells.getFirst()) : cells;
-            boolean joined =
-                    cut.size() > cells.size() && cut.stream().anyMatch(cell -> CsvHeader.namesSource(cell, layout));
-            return keyRows.isHeader(
-                    columns,
-                    joined ? cut : cells,
-                    fitsHeader && !joined,
-                    () -> new KeyFileRows.Place(line, row.text()));
+            Supplier<KeyFileRows.Place> place = () -> new KeyFileRows.Place(line, row.text());
+            if (wholeRow.cells() == 1 && !wholeRow.isQuoted(0)) {
+                KeyFileRows.requireNoOtherSeparator(columns, cells.getFirst(), place);
+            }
+            return keyRows.isHeader(columns, cells, fitsHeader, place);
         }
         return CsvHeader.isHeader(cells, layout)
                 && cells.stream()

@@ -1,5 +1,6 @@
 package hushcount.formats.input;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,10 +41,10 @@ final class KeyFileRows {
      */
     boolean isHeader(CsvHeader header, List<String> cells, boolean fitsHeader, Supplier<Place> place)
             throws BadInputException {
-        if (header.hasSameNames(cells)) {
+        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(header, cells);
+        if (header.hasSameNames(cells) || (likeHeader && !fitsHeader && header.names().containsAll(cells))) {
             return beginsFile();
         }
-        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(cells);
         if (likeHeader || !fitsHeader) {
             requireConfirmedHeader();
         }
@@ -61,6 +62,15 @@ final class KeyFileRows {
         }
         hasRecords = true;
         return false;
+    }
+
+    /** A file of one column shows no separator, so the header of a file that was joined to it can be a single cell. */
+    static void requireNoOtherSeparator(CsvHeader header, String onlyCell, Supplier<Place> place)
+            throws BadInputException {
+        String[] parts = onlyCell.split("[;\t]", -1);
+        if (parts.length > 1 && Arrays.stream(parts).anyMatch(header::isSpellingOfFirstSource)) {
+            throw place.get().isAmbiguous();
+        }
     }
 
     void requireConfirmedHeader() throws BadInputException {
@@ -94,7 +104,8 @@ final class KeyFileRows {
         return repeated > 0 && firstTime <= 1 && !inReadColumn;
     }
 
-    private boolean namesTheOnlySource(List<String> cells) {
-        return layout.sources().size() == 1 && cells.stream().anyMatch(cell -> CsvHeader.namesSource(cell, layout));
+    /** Only in the header's own spelling, since one cell such as "Track" is common in records. */
+    private boolean namesTheOnlySource(CsvHeader header, List<String> cells) {
+        return layout.sources().size() == 1 && cells.stream().anyMatch(header::isSpellingOfFirstSource);
     }
 }

@@ -12,7 +12,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -219,21 +221,38 @@ class MisleadingInputTest {
             strings = {
                 "track\na\ntrack\nb",
                 "track,album\na,x\nalbum,track\ny,b",
-                "track\na\nnote,track\nx,b",
-                "track\na\ntrack;title\nb;x",
-                "track\na\nTitle\tTrack\nx\tb"
+                "track\na\nnote,track\nx,b"
             })
     void theLaterHeaderOfAFileOfOneFieldIsNoKey(String file) throws IOException {
         assertThat(readKeys(file, List.of("track"))).containsExactly("a", "b");
     }
 
     @Test
-    void aRowThatSpellsTheOnlyFieldInAnotherCaseIsRefusedUnlessRecordsDoSo() throws IOException {
-        assertThatThrownBy(() -> readKeys("track,title\na,x\nName,Track\ny,b", List.of("track")))
+    @KnownBug(ids = "A4", shownBy = "the header is no key")
+    void aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey() {
+        assertThat(catchThrowable(() -> readKeys("track,title\na,x\nName,Track\ny,b", List.of("track"))))
+                .as("the header is no key")
+                .isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"track\na\ntrack;title\nb;x", "track\na\ntitle\ttrack\nx\tb"})
+    void aHeaderWithAnotherSeparatorAfterAFileOfOneColumnIsRefused(String file) {
+        assertThatThrownBy(() -> readKeys(file, List.of("track")))
                 .hasMessageContainingAll("line 3", "a record or another file's header");
-        assertThat(readKeys("track,kind\na,Track\nb,Video\nc,Track", List.of("track")))
+    }
+
+    @Test
+    void recordsOfOneFieldMayHoldItsName() throws IOException {
+        assertThat(readKeys("track,kind\na,Video\nb,Track\nc,Track", List.of("track")))
                 .containsExactly("a", "b", "c");
-        assertThat(readKeys("track\na;b\nc", List.of("track"))).containsExactly("a;b", "c");
+        assertThat(readKeys("track\na;b\nTrack|Live\nisrc|track|1\n\"track;1\"", List.of("track")))
+                .containsExactly("a;b", "Track|Live", "isrc|track|1", "track;1");
+    }
+
+    @Test
+    void aHeaderOfFewerOfTheSameColumnsIsOneWhateverRecordsSpell() throws IOException {
+        assertThat(readKeys("track,region,type\na,US,Track\ntrack,region\nb,US")).containsExactly("a|US", "b|US");
     }
 
     @Test
