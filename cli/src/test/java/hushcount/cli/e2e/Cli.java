@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +23,11 @@ import tools.jackson.databind.JsonNode;
 record Cli(Path launcher, Path workDir, Map<String, String> environment) {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
     static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** These only compute, so how long they take says more about the machine than about them. */
+    private static final Set<String> COMPUTING_COMMANDS = Set.of("replay", "plan");
+
+    private static final Duration PATIENCE_FOR_COMPUTING = Duration.ofMinutes(30);
 
     static Cli in(Path workDir) {
         return new Cli(ROOT.resolve("bin/hushcount"), workDir, Map.of("LC_ALL", "C", "TZ", "Pacific/Chatham"));
@@ -35,7 +41,8 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
 
     /** Runs to the end, with nothing on standard input. */
     Run run(Object... arguments) {
-        return start(arguments).finish();
+        boolean computes = arguments.length > 0 && COMPUTING_COMMANDS.contains(arguments[0].toString());
+        return start(arguments).finishWithin(computes ? PATIENCE_FOR_COMPUTING : PATIENCE);
     }
 
     Run start(Object... arguments) {
@@ -78,12 +85,16 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
         }
 
         Run finish() {
+            return finishWithin(PATIENCE);
+        }
+
+        private Run finishWithin(Duration patience) {
             try {
                 process.getOutputStream().close();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            if (!Eventually.holdsWithin(PATIENCE, () -> !process.isAlive())) {
+            if (!Eventually.holdsWithin(patience, () -> !process.isAlive())) {
                 process.destroyForcibly();
                 throw new AssertionError("the command did not end\n" + transcript());
             }

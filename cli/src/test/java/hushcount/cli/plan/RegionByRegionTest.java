@@ -3,12 +3,12 @@ package hushcount.cli.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import org.junit.jupiter.api.Test;
 import hushcount.fixtures.KnownBug;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

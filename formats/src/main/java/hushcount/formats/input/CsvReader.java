@@ -2,7 +2,6 @@ package hushcount.formats.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Supplier;
 import hushcount.formats.input.ParsedEvent.Value;
 import hushcount.wire.EventRules;
 import java.io.ByteArrayInputStream;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

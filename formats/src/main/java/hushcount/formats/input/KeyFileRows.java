@@ -42,7 +42,8 @@ final class KeyFileRows {
     boolean isHeader(CsvHeader header, List<String> cells, boolean fitsHeader, Supplier<Place> place)
             throws BadInputException {
         boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(header, cells);
-        if (header.hasSameNames(cells) || (likeHeader && !fitsHeader && header.names().containsAll(cells))) {
+        if (header.hasSameNames(cells)
+                || (likeHeader && !fitsHeader && header.names().containsAll(cells))) {
             return beginsFile();
         }
         if (likeHeader || !fitsHeader) {

@@ -217,12 +217,7 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "track\na\ntrack\nb",
-                "track,album\na,x\nalbum,track\ny,b",
-                "track\na\nnote,track\nx,b"
-            })
+    @ValueSource(strings = {"track\na\ntrack\nb", "track,album\na,x\nalbum,track\ny,b", "track\na\nnote,track\nx,b"})
     void theLaterHeaderOfAFileOfOneFieldIsNoKey(String file) throws IOException {
         assertThat(readKeys(file, List.of("track"))).containsExactly("a", "b");
     }
@@ -252,7 +247,8 @@ class MisleadingInputTest {
 
     @Test
     void aHeaderOfFewerOfTheSameColumnsIsOneWhateverRecordsSpell() throws IOException {
-        assertThat(readKeys("track,region,type\na,US,Track\ntrack,region\nb,US")).containsExactly("a|US", "b|US");
+        assertThat(readKeys("track,region,type\na,US,Track\ntrack,region\nb,US"))
+                .containsExactly("a|US", "b|US");
     }
 
     @Test
