@@ -18,6 +18,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -115,8 +116,11 @@ public final class Kafka {
 
     /** Kafka's outer message is often just "Failed to construct kafka consumer". */
     public static Failure failure(KafkaException problem) {
-        return new Failure(
-                causesOf(problem).map(Failure::describe).distinct().collect(Collectors.joining(": ", "Kafka: ", "")));
+        return new Failure(causesOf(problem)
+                .filter(each -> !String.valueOf(each.getCause()).equals(each.getMessage()))
+                .map(each -> each instanceof DisconnectException ? "the connection was lost" : Failure.describe(each))
+                .distinct()
+                .collect(Collectors.joining(": ", "Kafka: ", "")));
     }
 
     private static Failure mustBe(String name, String value) {
