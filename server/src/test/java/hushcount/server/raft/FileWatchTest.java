@@ -1,12 +1,16 @@
 package hushcount.server.raft;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -86,6 +90,52 @@ class FileWatchTest {
         }
     }
 
+    @Test
+    void noCopyIsGivenUpWhileReadsFailOnAllNodes() throws IOException {
+        try (var group = filled("a", "b", "c")) {
+            group.unload("c");
+            var attempts = List.of(failSnapshots(group, "a"), failSnapshots(group, "b"));
+            Map<Path, Path> sound = new HashMap<>();
+            for (String node : group.members()) {
+                Path manifest = filesOf(group, node).snapshot().orElseThrow().resolve(".manifest");
+                sound.put(manifest, Files.createLink(root.resolve(node + "-sound"), manifest));
+                // A directory opens as a file does, and then fails every read.
+                Files.move(Files.createSymbolicLink(root.resolve("link"), root), manifest, ATOMIC_MOVE);
+            }
+
+            group.members().forEach(node -> group.awaitProblem(node, "cannot be read"));
+            group.await("further looks", () -> attempts.stream().allMatch(count -> count.get() >= 3));
+            for (String node : group.members()) {
+                assertThat(filesOf(group, node).directory().resolve("damaged")).doesNotExist();
+                assertThat(filesOf(group, node).markState()).isEqualTo(IntactMark.State.INTACT);
+            }
+            group.write(1, TestGroup.SMALL);
+
+            for (var file : sound.entrySet()) {
+                Files.move(file.getValue(), file.getKey(), ATOMIC_MOVE);
+            }
+            for (String node : group.members()) {
+                group.await("sound files", () -> group.status(node).problem().isEmpty());
+            }
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    /** Returns the number of attempts. */
+    private static AtomicInteger failSnapshots(TestGroup group, String node) {
+        var attempts = new AtomicInteger();
+        group.node(node).machine().beforeWriting = () -> {
+            attempts.incrementAndGet();
+            throw new IOException("Input/output error");
+        };
+        return attempts;
+    }
+
+    private static ReplicaFiles filesOf(TestGroup group, String node) {
+        return ((RatisReplica) group.node(node).replica()).files();
+    }
+
     private TestGroup filled(String... members) {
         var group = new TestGroup(Rig.ratis(root), members).startAll();
         group.assertNothingLost();
@@ -103,7 +153,7 @@ class FileWatchTest {
 
     private static void harmAndAwaitMending(TestGroup group, String node, Harm harm) throws IOException {
         assertThat(group.files(node, harm.files)).isNotEmpty();
-        ReplicaFiles files = ((RatisReplica) group.node(node).replica()).files();
+        ReplicaFiles files = filesOf(group, node);
         long last = group.status(group.leader()).lastIndex();
         group.await("its log", () -> holdAll(files, last));
         harm.strike(group, node);
