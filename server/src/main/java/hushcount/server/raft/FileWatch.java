@@ -4,6 +4,7 @@ import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -105,22 +106,32 @@ final class FileWatch {
         }
     }
 
-    /** Memory may hold the group's last copy, so a replica gives it up only while another one leads. */
     private void mend(IOException damage) throws IOException, InterruptedException {
-        LOGGER.error("Group {} replaces its files here, since {}", parts.link().groupId(), problem);
-        if (run.driver().decides()) {
-            try {
-                parts.snapshotter().replaceFiles(run);
-                return;
-            } catch (IOException e) {
-                LOGGER.warn("Group {} could not do so from memory", parts.link().groupId(), e);
-            }
-            if (run.leaderHint().orElse(parts.link().self()).equals(parts.link().self())) {
-                run.resignSoon(run.members().current());
-                return;
-            }
+        LOGGER.error("Group {} needs new files here, since {}", parts.link().groupId(), problem);
+        boolean decides = run.driver().decides();
+        if (decides && replaceFromMemory()) {
+            return;
+        }
+        if (damage instanceof UnreadableFileException) {
+            // Reads may be failing on every node, and a start would set these files aside though they may be sound.
+            return;
+        }
+        if (decides && run.leaderHint().orElse(parts.link().self()).equals(parts.link().self())) {
+            // Memory may hold the group's last copy, so a replica gives it up only while another one leads.
+            run.resignSoon(run.members().current());
+            return;
         }
         files.suspectDamage();
         throw damage;
+    }
+
+    private boolean replaceFromMemory() throws InterruptedException {
+        try {
+            parts.snapshotter().replaceFiles(run);
+            return true;
+        } catch (IOException e) {
+            LOGGER.warn("Group {} could not replace its files from memory", parts.link().groupId(), e);
+            return false;
+        }
     }
 }

@@ -14,7 +14,7 @@ public final class DiskReads {
 
     private DiskReads() {}
 
-    /** Runs a read that can be repeated, and throws {@link DamagedFileException} if the disk fails it twice. */
+    /** Runs a read that can be repeated, and throws {@link UnreadableFileException} if the disk fails it twice. */
     public static <T> T attempt(Path file, Read<T> read) throws IOException {
         for (int tries = 1; ; tries++) {
             try {
@@ -25,7 +25,7 @@ public final class DiskReads {
                     throw e;
                 }
                 if (tries == 2) {
-                    throw new DamagedFileException(file, "it cannot be read (" + e.getMessage() + ")");
+                    throw new UnreadableFileException(file, e);
                 }
             }
         }
