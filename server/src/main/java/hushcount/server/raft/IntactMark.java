@@ -4,6 +4,7 @@ import hushcount.formats.Json;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.store.IdentifiedFile;
@@ -142,6 +143,16 @@ final class IntactMark {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Works before {@link #load}. */
+    boolean failsToRead() throws IOException {
+        for (Path file : relatedFiles()) {
+            if (DiskReads.failFor(file)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the file is the one that was written, and is not retired. */

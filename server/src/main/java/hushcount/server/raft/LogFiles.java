@@ -89,6 +89,10 @@ final class LogFiles {
         return true;
     }
 
+    boolean voteFailsToRead() throws IOException {
+        return DiskReads.failFor(directory.resolve(VOTE_FILE));
+    }
+
     /** Extends a recovered log with a change of members, as if the group had agreed on it. */
     void appendMembers(TermIndex last, List<String> voters) throws IOException {
         long term = readTerm() + TERM_LEAP;

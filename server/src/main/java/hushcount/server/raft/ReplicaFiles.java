@@ -4,6 +4,7 @@ import hushcount.rpc.RpcException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -212,6 +213,7 @@ final class ReplicaFiles {
     TermIndex recoverQuickly() throws IOException {
         boolean readsAll = suspect;
         Directories.create(directory);
+        requireReadableDisk();
         mark.load();
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
@@ -261,14 +263,26 @@ final class ReplicaFiles {
                 snapshotChecked = true;
             }
             use.accept(snapshot);
+        } catch (UnreadableFileException e) {
+            // It may have passed by the next recovery, which therefore reads for itself.
+            suspectDamage();
+            throw e;
         } catch (DamagedFileException e) {
             snapshotDamage = e;
             throw e;
         }
     }
 
+    /** If two unrelated files fail, the fault is the disk's. It may pass, and may have struck the other copies too. */
+    private void requireReadableDisk() throws IOException {
+        if (log.voteFailsToRead() && mark.failsToRead()) {
+            throw new IOException("its disk fails to read, so its files are left as they are");
+        }
+    }
+
     /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
     Path setAside(Path path, String why) throws IOException {
+        requireReadableDisk();
         LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, why);
         mark.clear();
         Path aside = Directories.create(damaged()).resolve(path.getFileName());

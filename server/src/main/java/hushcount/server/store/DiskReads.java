@@ -4,6 +4,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** A disk reports a bad sector as a failed read, and Btrfs and ZFS report every flipped bit so. That is damage too. */
@@ -28,6 +29,18 @@ public final class DiskReads {
                     throw new UnreadableFileException(file, e);
                 }
             }
+        }
+    }
+
+    /** Whether the file is there, and the disk fails to read its start. */
+    public static boolean failFor(Path file) throws IOException {
+        try (InputStream input = open(file)) {
+            var _ = input.read();
+            return false;
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (UnreadableFileException e) {
+            return true;
         }
     }
 

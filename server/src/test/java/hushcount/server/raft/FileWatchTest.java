@@ -1,15 +1,12 @@
 package hushcount.server.raft;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,12 +92,9 @@ class FileWatchTest {
         try (var group = filled("a", "b", "c")) {
             group.unload("c");
             var attempts = List.of(failSnapshots(group, "a"), failSnapshots(group, "b"));
-            Map<Path, Path> sound = new HashMap<>();
+            var reads = new FailedReads(root);
             for (String node : group.members()) {
-                Path manifest = filesOf(group, node).snapshot().orElseThrow().resolve(".manifest");
-                sound.put(manifest, Files.createLink(root.resolve(node + "-sound"), manifest));
-                // A directory opens as a file does, and then fails every read.
-                Files.move(Files.createSymbolicLink(root.resolve("link"), root), manifest, ATOMIC_MOVE);
+                reads.strike(filesOf(group, node).snapshot().orElseThrow().resolve(".manifest"));
             }
 
             group.members().forEach(node -> group.awaitProblem(node, "cannot be read"));
@@ -111,9 +105,7 @@ class FileWatchTest {
             }
             group.write(1, TestGroup.SMALL);
 
-            for (var file : sound.entrySet()) {
-                Files.move(file.getValue(), file.getKey(), ATOMIC_MOVE);
-            }
+            reads.end();
             for (String node : group.members()) {
                 group.await("sound files", () -> group.status(node).problem().isEmpty());
             }
