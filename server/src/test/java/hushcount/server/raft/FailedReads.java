@@ -5,13 +5,13 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /** Makes files fail every read for a while, and changes none of their bytes. */
 final class FailedReads {
     private final Path scratch;
-    private final Map<Path, Path> soundFiles = new LinkedHashMap<>();
+    private final Map<Path, Path> soundFiles = new HashMap<>();
 
     FailedReads(Path root) throws IOException {
         scratch = Files.createDirectory(root.resolve("failed-reads"));
@@ -23,7 +23,7 @@ final class FailedReads {
         Files.move(Files.createSymbolicLink(scratch.resolve("link"), scratch), file, ATOMIC_MOVE);
     }
 
-    /** Reads come back in the order in which they were struck. Files that were moved meanwhile stay so. */
+    /** Files that were moved meanwhile stay so. */
     void end() throws IOException {
         for (var file : soundFiles.entrySet()) {
             if (Files.isSymbolicLink(file.getKey())) {

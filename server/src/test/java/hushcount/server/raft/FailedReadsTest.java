@@ -28,7 +28,6 @@ class FailedReadsTest {
         assertOnlyCopyOutlasts(List.of("log_.*"));
     }
 
-    /** Reads come back in the order of the names. */
     private void assertOnlyCopyOutlasts(List<String> names) throws IOException {
         try (var group = new TestGroup(Rig.ratis(root), "a").startAll()) {
             group.write(10, TestGroup.SMALL);
@@ -46,8 +45,9 @@ class FailedReadsTest {
             assertThat(Directories.list(group.disk("a").resolve(group.id + "/damaged")))
                     .as(KEPT)
                     .isEmpty();
+            group.stopAll();
             reads.end();
-            group.assertNothingLost();
+            group.startAll().assertNothingLost();
         }
     }
 }
