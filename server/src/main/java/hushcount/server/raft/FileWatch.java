@@ -116,7 +116,10 @@ final class FileWatch {
             // Reads may be failing on every node, and a start would set these files aside though they may be sound.
             return;
         }
-        if (decides && run.leaderHint().orElse(parts.link().self()).equals(parts.link().self())) {
+        if (decides
+                && run.leaderHint()
+                        .orElse(parts.link().self())
+                        .equals(parts.link().self())) {
             // Memory may hold the group's last copy, so a replica gives it up only while another one leads.
             run.resignSoon(run.members().current());
             return;
@@ -130,7 +133,10 @@ final class FileWatch {
             parts.snapshotter().replaceFiles(run);
             return true;
         } catch (IOException e) {
-            LOGGER.warn("Group {} could not replace its files from memory", parts.link().groupId(), e);
+            LOGGER.warn(
+                    "Group {} could not replace its files from memory",
+                    parts.link().groupId(),
+                    e);
             return false;
         }
     }
