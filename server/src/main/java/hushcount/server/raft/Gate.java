@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class Gate {
     private final String self;
     private final Tuning tuning;
     private final Survey others;
+    private final Function<String, Survey> othersThrough;
     private final Herald herald;
     private final Testimonies testimonies;
     private final ReplicaFiles files;
@@ -75,6 +77,8 @@ final class Gate {
     private long heardOfSelf;
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
+    /** The others that answered the last survey, if that was not enough. */
+    private List<String> relays = List.of();
 
     Gate(
             Clock clock,
@@ -82,12 +86,14 @@ final class Gate {
             Tuning tuning,
             ReplicaFiles files,
             Survey others,
+            Function<String, Survey> othersThrough,
             Herald herald,
             Testimonies testimonies) {
         this.clock = clock;
         this.self = self;
         this.tuning = tuning;
         this.others = others;
+        this.othersThrough = othersThrough;
         this.herald = herald;
         this.testimonies = testimonies;
         startedNanos = clock.nanoTime();
@@ -249,7 +255,7 @@ final class Gate {
         Set<String> dead = clock.nanoTime() - deaths.untilNanos() < 0 ? deaths.nodes() : Set.of();
         boolean votesMayCount =
                 clock.nanoTime() - startedNanos < tuning.voteTimeout().toNanos();
-        Map<String, ReplicaStanding> answers = survey(own.get(), view, 0, others);
+        Map<String, ReplicaStanding> answers = survey(own.get(), view, 0, this::askByEveryWay);
         var outcome = FloorRule.assess(self, answers, view, dead);
         if (allowsCopies && floor == null && outcome instanceof FloorRule.Waiting) {
             var onCopies = FloorRule.assessTrustingCopies(self, answers, view, dead);
@@ -267,11 +273,18 @@ final class Gate {
             outcome = floorWithTestimonies(own.get(), answers, view).orElse(outcome);
         }
         if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced) && hasWaitedForLeader()) {
-            outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1, others), view, dead);
+            var fencedAnswers = survey(own.get(), view, unfenced.term() + 1, this::askByEveryWay);
+            outcome = FloorRule.assess(self, fencedAnswers, view, dead);
             if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
                 outcome = fenced;
             }
         }
+        // Until then the others may only be starting, and a leader may yet leave the silent one out.
+        boolean waitedLong =
+                clock.nanoTime() - startedNanos >= tuning.longSilence().toNanos();
+        relays = waitedLong && outcome instanceof FloorRule.Waiting
+                ? answers.keySet().stream().filter(node -> !node.equals(self)).toList()
+                : List.of();
         switch (outcome) {
             case Floor found -> adopt(found);
             case FloorRule.Birth(Floor found) -> {
@@ -281,6 +294,18 @@ final class Gate {
             case FloorRule.Waiting(String why) -> reason = why;
             case FloorRule.Unfenced _ -> reason = floor == null ? "waiting to hear from a leader" : reason;
         }
+    }
+
+    /** A node that was silent may only be cut off from this one, so it is also asked through those that answered. */
+    private CompletableFuture<Optional<ReplicaStanding>> askByEveryWay(String node, long leastTerm) {
+        CompletableFuture<Optional<ReplicaStanding>> answer = others.ask(node, leastTerm);
+        if (!relays.contains(node)) {
+            for (String relay : relays) {
+                answer = answer.thenCombine(
+                        othersThrough.apply(relay).ask(node, leastTerm), (one, other) -> one.or(() -> other));
+            }
+        }
+        return answer;
     }
 
     /** Empty unless every voter is heard, and one that runs can bring the others up to the floor. */

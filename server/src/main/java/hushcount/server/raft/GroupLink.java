@@ -53,6 +53,10 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         return peers.self();
     }
 
+    GroupLink through(String relay) {
+        return new GroupLink(new Detour(peers, relay), groupId, tuning);
+    }
+
     RaftGroupId ratisId() {
         return RaftGroupId.valueOf(new UUID(1, groupId));
     }

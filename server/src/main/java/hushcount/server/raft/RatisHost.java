@@ -58,6 +58,7 @@ public final class RatisHost implements RaftHost {
                     method.number,
                     request -> replica(GroupLink.groupOf(request)).handle(method, request));
         }
+        Detour.serve(peers, tuning);
         copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
     }
 
@@ -79,6 +80,7 @@ public final class RatisHost implements RaftHost {
                     tuning,
                     files,
                     link::standing,
+                    relay -> link.through(relay)::standing,
                     link::announceSuccession,
                     new Testimonies(Environment.SYSTEM, tuning));
             if (unborn.remove(groupId)) {

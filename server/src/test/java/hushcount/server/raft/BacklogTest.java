@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import static hushcount.server.raft.TestGroup.LARGE;
 
 import hushcount.env.Urgency;
+import hushcount.server.peer.Peers;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -54,8 +55,18 @@ class BacklogTest {
     void ofTwoLoadsTheMuchShorterIsUrgent() {
         group.unload("c");
         NumberList preferred = restartSlowly("a");
+        // Without c, every commit needs a's log.
+        group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && to.equals("c"));
         // The first load cannot take up the snapshots that cover these, since it never ends.
         group.write(100, LARGE);
+        // Snapshots can lag far behind the log, and b's load is the shorter only if its own is new.
+        long written = group.status(group.leader()).lastIndex();
+        group.await("a snapshot of all that", () -> {
+            group.node("b").replica().snapshotSoon();
+            return group.status("b").snapshotIndex() >= written;
+        });
+        group.network.heal();
+        group.await("c to catch up", () -> group.status("c").lastIndex() >= written && group.isOpen("c"));
         NumberList shorter = restartSlowly("b");
 
         awaitUrgency(shorter, Urgency.VERDICT);

@@ -33,6 +33,7 @@ class ForgottenVoteTest implements Clock {
                 TestGroup.TUNING,
                 new ReplicaFiles(directory, RaftGroupId.emptyGroupId()),
                 (node, _) -> CompletableFuture.completedFuture(Optional.ofNullable(others.get(node))),
+                _ -> (_, _) -> CompletableFuture.completedFuture(Optional.empty()),
                 (_, _) -> CompletableFuture.completedFuture(null),
                 new Testimonies(Environment.SYSTEM, TestGroup.TUNING));
         advance(gate);

@@ -37,6 +37,7 @@ class TestimonyTest {
                 new ReplicaFiles(directory, RaftGroupId.emptyGroupId()),
                 (node, _) -> CompletableFuture.completedFuture(
                         Optional.of(standing(3, MIDDLE)).filter(_ -> node.equals("b"))),
+                _ -> (_, _) -> CompletableFuture.completedFuture(Optional.empty()),
                 (_, _) -> CompletableFuture.completedFuture(null),
                 new Testimonies(Environment.SYSTEM, PATIENT));
     }

@@ -53,6 +53,7 @@ public final class ModelHost implements RaftHost {
                 return replica(in.readVarlong()).handle(method, in);
             });
         }
+        Detour.serve(peers, tuning);
         copier.serve(
                 SnapshotFetcher.KIND,
                 name -> replica(Long.parseLong(name)).snapshots().offer());

@@ -5,6 +5,7 @@ import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -12,6 +13,16 @@ import org.apache.ratis.server.protocol.TermIndex;
 record ModelLink(Environment env, Peers peers, long groupId, Tuning tuning) {
     String self() {
         return peers.self();
+    }
+
+    ModelLink through(String relay) {
+        return new ModelLink(env, new Detour(peers, relay), groupId, tuning);
+    }
+
+    CompletableFuture<Optional<ReplicaStanding>> standing(String node, long leastTerm) {
+        return call(node, GroupLink.Method.STANDING, request(leastTerm))
+                .thenApply(answer -> Optional.of(ReplicaStanding.decode(answer)))
+                .exceptionally(_ -> Optional.empty());
     }
 
     ByteWriter request(long term) {

@@ -71,7 +71,8 @@ final class ModelReplica implements Replica {
                 link.self(),
                 link.tuning(),
                 files,
-                this::standingOf,
+                link::standing,
+                relay -> link.through(relay)::standing,
                 (node, number) -> link.call(node, GroupLink.Method.SUCCESSION, link.request(number)),
                 new Testimonies(process, link.tuning()));
         testifier = new Testifier(
@@ -84,7 +85,7 @@ final class ModelReplica implements Replica {
                                 link.request(0).writeBytes(testimony))
                         .thenApply(reply -> new ByteReader(reply).readLong()),
                 () -> running().map(this::standing));
-        voters = new Voters(process, link.self(), link.groupId(), link.tuning(), this::standingOf, new Voter());
+        voters = new Voters(process, link.self(), link.groupId(), link.tuning(), link::standing, new Voter());
         wakeUp = new Signal(process);
         snapshots = new ModelSnapshots(link, files, copier, snapshotTurn, wakeUp::raise);
     }
@@ -309,12 +310,6 @@ final class ModelReplica implements Replica {
                 voter.log.diskHangs(link.tuning().patience()),
                 voter.reportedIndex(),
                 files.snapshotLabel().position().getIndex());
-    }
-
-    private CompletableFuture<Optional<ReplicaStanding>> standingOf(String node, long leastTerm) {
-        return link.call(node, GroupLink.Method.STANDING, link.request(leastTerm))
-                .thenApply(answer -> Optional.of(ReplicaStanding.decode(answer)))
-                .exceptionally(_ -> Optional.empty());
     }
 
     private void supervise() {
