@@ -236,3 +236,8 @@ These scripts expected what the fixes rightly forbid. Their changed copies keep 
 `PlanAgainstReplayIT`'s replay outlasted the two minutes that any command had, on a machine at five times its cores' load. `replay` and `plan` now have thirty. No test asserts their speed.
 
 A model that had not written them read the changes for N20 to `FoundingTest`, `WithholdingIT`, `StoredFormatsIT` and `ALL_DISKS_LOST`, and found them as strict or stricter.
+
+## The shorter of two loads
+
+`BacklogTest.ofTwoLoadsTheMuchShorterIsUrgent` failed on a busy machine, where the second node's snapshot was 73 entries behind, against the preferred leader's 106, which count half. The product chose rightly.
+The test now brings about what it assumed: the first node's log holds every entry, and the second has a snapshot of them all. Its assertions and limits are the same.

@@ -14,4 +14,4 @@ after the question was sent, as a direct one is.
 
 **Cost.** Such a group waits those 14 s. While a gate waits longer, each survey makes one more call for each pair of a silent and an answering member.
 
-**Tests.** `CutLinkTest` on Ratis, also with an old disk at one end; `OrdealsTest`, unchanged.
+**Tests.** `CutLinkTest` on Ratis, also with an old disk at one end; both fail without the fix. `OrdealsTest` is unchanged. It was not brought about on a cluster of processes.
