@@ -241,3 +241,5 @@ A model that had not written them read the changes for N20 to `FoundingTest`, `W
 
 `BacklogTest.ofTwoLoadsTheMuchShorterIsUrgent` failed on a busy machine, where the second node's snapshot was 73 entries behind, against the preferred leader's 106, which count half. The product chose rightly.
 The test now brings about what it assumed: the first node's log holds every entry, and the second has a snapshot of them all. Its assertions and limits are the same.
+
+The disks of `LedgerMachineTest.atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom` and `IdArchiveTest.twoLoadsDoNotCountOnTheSameDisk` stand at the floor, where they stood at the reserve ([H42](bugs/H42.md)). Their assertions are the same. They have had no second reader.

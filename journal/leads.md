@@ -7,7 +7,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - `declare-lost` while a minute is agreed and no counter has come as far. `declare-dead` after two of three disk images were put back.
 - No test has a voter that forgets during a late vote.
 - A slow clock with five nodes, or beside `add-node`.
-- Stored format 3 has no folder in `cli/src/test/formats` yet. Its next release has a new salt, so that test needs fixed tags after the restart.
+- Shown: `SoakTest` with two members fails on the seeds 9101 and 9102 in 120 rounds. Both replicas wait after an old disk and a restart of all, and nothing is lost. The cause is probably the rule for a retired pair ([L16](bugs/L16.md)), which the test does not expect.
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
 - By reading, one clock that is over 7 days ahead voids its node's founding permit.
@@ -21,14 +21,19 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 ## Backups and the operator's tools
 - By reading, if a cluster is created again before midnight and restored after it, `abandon-day` ends the new day too, which nobody began. To spare it, the controller must know that the lost cluster did not run on, and it keeps no time of the restored backup.
 - After `abandon-day --no-backup`, `latest` and `/v1/privacy/budget` without `to` give 404. After a total loss the budget was once the plain sum, which is a bound but a loose one.
-- `/readyz` gives 200 after 30 s without fetching, so perhaps while a large state still loads from the node's own disk.
 - `replace` with the same host and no port probably takes another port, and does not print it. After `give-up`, a backup into a folder that lacks the lost day probably fails on every run.
 - One new node once took 80 s to join.
-- Not run: orders under load, the systemd unit, and the release archive.
+- A 2.0.0 day with a longer end and a damaged shard, beside a shorter sound one in `checked`, may not restore. Days that a lost cluster had erased before its retention was lifted may stay in doubt.
+- Not run: the systemd unit, the alerts under Prometheus, `tls/http.pem`, `give-up` and zones.
 
 ## Clients and reads
-- A change of fields beside a stuck shard or during a rebalance; connectors with different `--where` in the default group; a registry's passing 401.
+- Connectors with different `--where` in the default group; a registry's passing 401. A `--where` connector that has skipped all since its start, and whose offsets expire, may call records deleted that it did read.
+- `--until-end` when the topic is made again at the last commit. A number in a Protobuf `Struct` as an id may read `12345.0`. A change of 64 fields to 64 others.
+- Tops of 10,000 long keys reserve after they are fetched. Drafts of known keys from two terms may run at once. Readers of the newest minute may starve the planner's read of 22:55.
+- Shown: a ranking of 250,000 groups with names of 250 bytes gives 413 on a heap of 640 MiB, and an unread JSON member whose name has over 1,024 bytes makes its event invalid. No page says so.
+- The dashboard may read noise for a listed region that is typed in lower case and not in the top 1,000 rows.
+- A sum of an artist in all regions and her track in one adds both as given ([A45](bugs/A45.md)).
 
 ## Fixes that no tester has tried to break
-L2, L3, L5, L14, L17, L18, L21 to L23, L27, L30 to L33, L35, L37 to L42, L48 to L55, N1 to N3, N7, N8, N15, S3, S6, S7, S11 to S13, S17, S18, A2, A3, A9, A11 to A13, A18 to A20,
-H3 to H16, H21, H24, H27, H28, H35, H36, H38 to H41, H43, most of sections O and R, and section D.
+L2, L3, L5, L14, L17, L18, L21 to L23, L27, L30 to L33, L35, L37 to L42, L48 to L55, L58, N1 to N3, N7, N8, N15, S3, S6, S11 to S13, S17 to S20, S35, A2, A3, A9, A11 to A13, A18, A19, A45, A50, A53 to A55,
+H3 to H16, H21, H24, H27, H28, H35, H36, H38 to H41, H43, H63, O34, O35, most of section R, and section D. Nor the second fixes of L59, L70, H42 and A4.
