@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -64,13 +65,33 @@ final class Inbox {
         }
         try {
             return division.getRaftServer()
-                    .appendEntriesAsync(request)
+                    .appendEntriesAsync(keepingLaterVoters(request))
                     .whenComplete((_, _) -> batchTurn.release())
                     .thenApply(reply -> confirmed(request, reply));
         } catch (IOException | RuntimeException e) {
             batchTurn.release();
             throw e;
         }
+    }
+
+    /**
+     * Ratis forgets each change of voters from a batch's first entry on, even if the log holds the whole batch and so
+     * keeps what follows it. Such a batch is passed on without its entries, unless Ratis will refuse it as committed.
+     */
+    private AppendEntriesRequestProto keepingLaterVoters(AppendEntriesRequestProto request) {
+        List<LogEntryProto> entries = request.getEntriesList();
+        RaftLog log = division.getRaftLog();
+        if (entries.isEmpty() || entries.getFirst().getIndex() <= log.getLastCommittedIndex()) {
+            return request;
+        }
+        TermIndex end = TermIndex.valueOf(entries.getLast());
+        return end.equals(log.getTermIndex(end.getIndex()))
+                        && division.getRaftConf().getLogEntryIndex() > end.getIndex()
+                ? request.toBuilder()
+                        .clearEntries()
+                        .setPreviousLog(end.toProto())
+                        .build()
+                : request;
     }
 
     CompletableFuture<AppendEntriesReplyProto> heartbeat(AppendEntriesRequestProto request) throws IOException {
