@@ -72,11 +72,6 @@ final class Appender extends LogAppenderBase {
         // Ratis admits a newcomer only after this; here, the match index alone says whether it has caught up.
         getFollower().setAttemptedToInstallSnapshot();
         while (leads()) {
-            if (hasLeft()) {
-                // This only removes the appender of a node that is no member.
-                getLeaderState().restart(this);
-                return;
-            }
             try {
                 step();
             } catch (RaftLogIOException | RuntimeException e) {
@@ -273,14 +268,6 @@ final class Appender extends LogAppenderBase {
         }
         nextHeartbeatNanos = Math.max(nextHeartbeatNanos, call.sentNanos() + heartbeatNanos);
         return reply;
-    }
-
-    /**
-     * A leader that is elected during a change of members keeps the appenders of those that leave. Ratis would fail to
-     * add such a node again, and then refuse every change for the rest of the term.
-     */
-    private boolean hasLeft() {
-        return !isNewcomer() && getServer().getRaftConf().getPeer(getFollowerId()) == null;
     }
 
     private boolean isNewcomer() {

@@ -99,6 +99,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        // No other call hands over a new leader's state before it writes its first entry.
+        RatisInjector.keepOldVoters(server, state);
         return new Appender(server, state, follower, parts, health, change);
     }
 

@@ -2,13 +2,19 @@ package hushcount.server.raft;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.MemoizedSupplier;
 
-/** Ratis has interfaces for logs and time-outs, but no public way to give it either. */
+/** Ratis has no public way to be given a log or time-outs, or to have a new leader's first entry corrected. */
 final class RatisInjector {
     private RatisInjector() {}
 
@@ -49,6 +55,46 @@ final class RatisInjector {
             return timeouts;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis holds its time-outs differently", e);
+        }
+    }
+
+    /**
+     * Makes the first entry of a leader that is starting name the old voters too, if a change is under way. Ratis would
+     * name only the new ones, which could then commit beside a majority of the old ones that never heard of the change.
+     * It ends the change itself once that entry is committed. Does nothing after the start.
+     */
+    static void keepOldVoters(RaftServer.Division division, LeaderState leader) {
+        try {
+            RaftConfiguration inherited = division.getRaftConf();
+            var firstEntry =
+                    (MemoizedSupplier<?>) field(leader, "startupLogEntry").get(leader);
+            if (firstEntry.isInitialized() || !Membership.logged(inherited).isChanging()) {
+                return;
+            }
+            RaftLog log = division.getRaftLog();
+            Field leadersLog = field(leader, "raftLog");
+            Field oldVoters = field(inherited, "oldConf");
+            InvocationHandler untilFirstEntry = (_, method, arguments) -> {
+                // Not sooner: if the append fails, Ratis tries again as it steps down.
+                if (firstEntry.isInitialized()) {
+                    leadersLog.set(leader, log);
+                } else if (method.getName().equals("append") && arguments[1] instanceof RaftConfiguration first) {
+                    // No other thread has seen this object, and Ratis takes its voters from it once it is logged.
+                    oldVoters.set(first, oldVoters.get(inherited));
+                }
+                try {
+                    method.setAccessible(true);
+                    return method.invoke(log, arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getTargetException();
+                }
+            };
+            leadersLog.set(
+                    leader,
+                    Proxy.newProxyInstance(
+                            RaftLog.class.getClassLoader(), new Class<?>[] {RaftLog.class}, untilFirstEntry));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis starts its leaders differently", e);
         }
     }
 

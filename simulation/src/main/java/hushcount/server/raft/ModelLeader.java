@@ -67,6 +67,7 @@ final class ModelLeader {
         firstIndex = log.lastIndex() + 1;
     }
 
+    /** Like the product's, and unlike Ratis's own, the first entry keeps the old voters of a change that is under way. */
     void begin() {
         track(replica.members().all());
         add(ModelEntry.of(term, replica.members()));
@@ -214,7 +215,7 @@ final class ModelLeader {
     }
 
     private void replicate(Follower follower) {
-        if (ended || follower.appending || follower.doubted) {
+        if (ended || !follower.equals(followers.get(follower.node)) || follower.appending || follower.doubted) {
             return;
         }
         if (follower.nextIndex <= log.baseIndex()) {
@@ -282,9 +283,9 @@ final class ModelLeader {
         }
         Membership members = log.members();
         if (members.isChanging() && log.membersIndex() <= replica.commitIndex()) {
+            // As in Ratis, those that leave are never sent the entry that ends the change.
+            followers.keySet().retainAll(members.current());
             add(ModelEntry.of(term, Membership.of(members.current())));
-        } else if (replica.isSettled() && !members.current().contains(link.self())) {
-            replica.standDown();
         } else if (!staged.isEmpty()
                 && followers.values().stream()
                         .allMatch(follower -> members.current().contains(follower.node)

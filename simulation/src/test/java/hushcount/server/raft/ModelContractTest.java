@@ -28,6 +28,9 @@ class ModelContractTest {
     class Members extends MembersTest {}
 
     @Nested
+    class ElectionDuringMove extends ElectionDuringMoveTest {}
+
+    @Nested
     class RestartGate extends GateTest {}
 
     @Nested
