@@ -243,3 +243,7 @@ A model that had not written them read the changes for N20 to `FoundingTest`, `W
 The test now brings about what it assumed: the first node's log holds every entry, and the second has a snapshot of them all. Its assertions and limits are the same.
 
 The disks of `LedgerMachineTest.atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom` and `IdArchiveTest.twoLoadsDoNotCountOnTheSameDisk` stand at the floor, where they stood at the reserve ([H42](bugs/H42.md)). Their assertions are the same. They have had no second reader.
+
+## An election in mid-move
+
+`MembershipTest` was the open test of [L76](bugs/L76.md). It demanded one of the two possible fixes, that no step swaps a voter, and the other was made. `ElectionDuringMoveTest` replaces it, and brings the election about on Ratis.

@@ -58,6 +58,8 @@ Ratis keeps elections, commitment and changes of members. These parts are replac
 | A follower's match index never falls, so one that returns with a shorter log is stuck. | It is reset. |
 | The read index skips its heartbeats if nothing was committed since the last read, so a deposed leader can answer. | `ReadBarriers` asks a majority every time. |
 | A resent entry is acknowledged before it is synced, and a vote can slip between the check and the write of a batch. | `Inbox` takes one batch at a time, and checks term and sync before it answers. |
+| A new leader's first entry drops the old voters of a change, even if that is not committed. | `RatisInjector` puts them back. |
+| A batch that comes again makes a follower forget the changes of voters after it. | `Inbox` passes it on without its entries. |
 | A write refused during a handover leaks its permit. | The limits are ours. |
 | The log's directory is never synced, and entries found at start are taken for synced. | `LogFiles` syncs both. |
 | A torn entry or an empty vote file prevents the start. | Files are mended first. |

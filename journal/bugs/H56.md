@@ -5,7 +5,7 @@
 **Cause.** A leader that is elected while the members change makes appenders for the old and the new ones. Its first entry ends the change, but Ratis removes the leavers' appenders only where
 the leader began the change itself. Adding such a node again then fails at once, since it would have two, and goes on failing for the rest of the term.
 
-**Fix.** An appender whose node is no longer a member removes itself.
+**Fix.** An appender whose node was no longer a member removed itself. The fix of [L76](L76.md) has replaced that: Ratis now ends an inherited change as it ends its own.
 
 **Cost.** None.
 
