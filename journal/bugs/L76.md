@@ -28,3 +28,6 @@ The fix sets two more private fields of Ratis.
 
 **Tests.** `ElectionDuringMoveTest` runs on Ratis and on the model; its three moves fail on Ratis without the fix. So does `LateBatchTest` without its own.
 On processes, the side of the new voters acknowledged 90 events beside the other's 300 before the fix, and none after it.
+
+**Seen on the way, and not fixed.** Ratis does not let a voter that is leaving stand. If the leader dies while only the leaver has the joint entry, the leaver refuses its vote to the shorter logs, and the group has no leader.
+That showed in one process, both with and without this fix.
