@@ -2,6 +2,8 @@ package hushcount.server.view;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
+import java.util.AbstractList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -126,7 +128,20 @@ public record Schedule(
                 .toList());
     }
 
+    /** It must not walk through the days, since each report of a counter copy asks it for all of them. */
     public Optional<Day> day(int number) {
-        return days.reversed().stream().filter(day -> day.number() == number).findFirst();
+        List<Integer> numbers = new AbstractList<>() {
+            @Override
+            public Integer get(int index) {
+                return days.get(index).number();
+            }
+
+            @Override
+            public int size() {
+                return days.size();
+            }
+        };
+        int index = Collections.binarySearch(numbers, number);
+        return index < 0 ? Optional.empty() : Optional.of(days.get(index));
     }
 }
