@@ -97,7 +97,7 @@ final class ReadEndpoints {
         Release release = release(exchange, exchange.segment());
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
-        send(exchange, listings(exchange).all(release, query.selection(), withMinute), format);
+        send(exchange, listings(exchange, release).all(release, query.selection(), withMinute), format);
     }
 
     private void lookUpOne(Exchange exchange) throws IOException {
@@ -107,7 +107,7 @@ final class ReadEndpoints {
         String since = query.option("since");
         Catalogue catalogue = catalogues.current();
         Function<Release, Table> lookUp = release ->
-                lookUps(exchange, catalogue).one(named(exchange, release), Query.since(since, release), query.fields());
+                lookUps(exchange, catalogue, release.minute()).one(named(exchange, release), Query.since(since, release), query.fields());
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -125,7 +125,7 @@ final class ReadEndpoints {
         KeyListBody body = keyList(exchange, List.of("minute", "since"));
         Release release = release(exchange, body.options().get("minute"));
         Period period = Query.since(body.options().get("since"), release);
-        send(exchange, lookUps(exchange, body).many(release, period, body), format);
+        send(exchange, lookUps(exchange, body, release.minute()).many(release, period, body), format);
     }
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
@@ -138,20 +138,21 @@ final class ReadEndpoints {
         }
         String against = body.options().get("against");
         Period earlier = period.shiftedBack(against == null ? period.length() : Query.against(against, release));
-        send(exchange, lookUps(exchange, body).movers(earlier, period, body), format);
+        send(exchange, lookUps(exchange, body, release.minute()).movers(earlier, period, body), format);
     }
 
     private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Timeline timeline = timeline(exchange, query);
-        send(exchange, lookUps(exchange, catalogues.current()).series(timeline, query.fields()), format);
+        send(exchange, lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields()), format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per"));
-        send(exchange, lookUps(exchange, body).series(timeline(exchange, new Query(body.options())), body), format);
+        Timeline timeline = timeline(exchange, new Query(body.options()));
+        send(exchange, lookUps(exchange, body, timeline.lastMinute()).series(timeline, body), format);
     }
 
     private Timeline timeline(Exchange exchange, Query query) {
@@ -204,13 +205,13 @@ final class ReadEndpoints {
         List<String> groupBy = query.names("group_by");
         if (groupBy != null) {
             makeRoomForPages(exchange);
-            send(exchange, listings(exchange).topGroups(release, null, query.selection(), groupBy, n), format);
+            send(exchange, listings(exchange, release).topGroups(release, null, query.selection(), groupBy, n), format);
             return;
         }
         if (n > BULK_TOP_ROWS) {
             exchange.reply().takeTurn();
         }
-        send(exchange, listings(exchange).top(release, query.selection(), n), format);
+        send(exchange, listings(exchange, release).top(release, query.selection(), n), format);
     }
 
     private void risers(Exchange exchange) throws IOException, InterruptedException {
@@ -228,26 +229,26 @@ final class ReadEndpoints {
             makeRoomForPages(exchange);
         }
         if (groupBy != null) {
-            send(exchange, listings(exchange).topGroups(release, period, query.selection(), groupBy, n), format);
+            send(exchange, listings(exchange, release).topGroups(release, period, query.selection(), groupBy, n), format);
             return;
         }
         exchange.reply().takeTurn();
-        send(exchange, listings(exchange).risers(release, period, query.selection(), n), format);
+        send(exchange, listings(exchange, release).risers(release, period, query.selection(), n), format);
     }
 
-    private LookUps lookUps(Exchange exchange, Catalogue catalogue) {
-        return new LookUps(Environment.SYSTEM, counters, catalogue, new ReadRoom(exchange));
+    private LookUps lookUps(Exchange exchange, Catalogue catalogue, int minute) {
+        return new LookUps(Environment.SYSTEM, counters.forRequest(minute), catalogue, new ReadRoom(exchange));
     }
 
-    private LookUps lookUps(Exchange exchange, KeyListBody body) {
+    private LookUps lookUps(Exchange exchange, KeyListBody body, int minute) {
         ReadRoom room = new ReadRoom(exchange);
         // The blocks that the body was joined from are gone.
         room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());
-        return new LookUps(Environment.SYSTEM, counters, catalogues.current(), room);
+        return new LookUps(Environment.SYSTEM, counters.forRequest(minute), catalogues.current(), room);
     }
 
-    private Listings listings(Exchange exchange) {
-        return new Listings(Environment.SYSTEM, counters, catalogues.current(), new ReadRoom(exchange));
+    private Listings listings(Exchange exchange, Release release) {
+        return new Listings(Environment.SYSTEM, counters.forRequest(release.minute()), catalogues.current(), new ReadRoom(exchange));
     }
 
     private void privacy(Exchange exchange) {

@@ -85,6 +85,10 @@ public final class Timeline {
         }
     }
 
+    public int lastMinute() {
+        return stops.getLast().release().minute();
+    }
+
     List<Stop> stops() {
         return stops;
     }

@@ -2,6 +2,7 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.server.admin.Refusal;
+import hushcount.server.counter.query.OverloadException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -25,6 +26,9 @@ public final class Waiting {
         } catch (ExecutionException e) {
             if (e.getCause() instanceof Refusal refusal) {
                 throw refusal;
+            }
+            if (e.getCause() instanceof OverloadException) {
+                throw new Refusal(503, "The cluster has more large reads than it can answer. Try again, with fewer at once.");
             }
             LOG.debug("Answering 503: {}", detail, e);
         } catch (InterruptedException e) {

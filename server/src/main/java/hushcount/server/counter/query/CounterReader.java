@@ -20,6 +20,14 @@ public interface CounterReader {
     int MOST_TOP_ROWS = 10_000;
 
     /**
+     * For all the questions of one analyst's request. Overloaded counters put the cluster's own reads first, then those of the
+     * newest minute, and choose among these by a lot that is drawn here.
+     */
+    default CounterReader forRequest(int minute) {
+        return this;
+    }
+
+    /**
      * Each key's counts at each minute, in the order of the keys. One key at every minute is a series.
      *
      * @param minutes at least one, in rising order

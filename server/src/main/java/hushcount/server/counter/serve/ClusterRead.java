@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
+import hushcount.server.counter.query.OverloadException;
 import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.peer.PeerMethod;
@@ -51,6 +52,7 @@ final class ClusterRead {
         final List<String> untried = new ArrayList<>();
         final Set<String> waitingFor = new HashSet<>();
         long nextAskNanos = env.nanoTime();
+        boolean metOverload;
 
         Wanted(Part part) {
             this.part = part;
@@ -181,6 +183,7 @@ final class ClusterRead {
             } else {
                 lastRefusal =
                         node + ": " + (failure == null ? "its copy is not ready" : RpcException.describe(failure));
+                shard.metOverload |= failure != null && failure.getCause() instanceof OverloadException;
                 shard.waitingFor.remove(node);
                 shard.nextAskNanos = shard.untried.isEmpty() ? now + RETRY_PAUSE.toNanos() : now;
                 refused.add(shard);
@@ -190,6 +193,8 @@ final class ClusterRead {
     }
 
     private UnavailableException unavailable() {
-        return new UnavailableException("counter shards " + wanted.keySet() + " cannot be read (" + lastRefusal + ")");
+        return wanted.values().stream().anyMatch(shard -> shard.metOverload)
+                ? new OverloadException()
+                : new UnavailableException("counter shards " + wanted.keySet() + " cannot be read (" + lastRefusal + ")");
     }
 }

@@ -51,8 +51,9 @@ public final class ClusterReader implements CounterReader {
     private final KeyHasher hasher;
     private final Peers peers;
     private final Preference preference;
-    private final RecentTallies tallies = new RecentTallies();
-    private final AtomicInteger lookUpsInHand = new AtomicInteger();
+    private final RecentTallies tallies;
+    private final AtomicInteger lookUpsInHand;
+    private final long rank;
 
     public ClusterReader(Environment env, Genesis genesis, Peers peers) {
         this.env = env;
@@ -60,6 +61,24 @@ public final class ClusterReader implements CounterReader {
         this.hasher = new KeyHasher(genesis.countKey());
         this.peers = peers;
         this.preference = new Preference(env, peers.self());
+        tallies = new RecentTallies();
+        lookUpsInHand = new AtomicInteger();
+        rank = Long.MAX_VALUE;
+    }
+
+    private ClusterReader(ClusterReader shared, long rank) {
+        env = shared.env;
+        hasher = shared.hasher;
+        peers = shared.peers;
+        preference = shared.preference;
+        tallies = shared.tallies;
+        lookUpsInHand = shared.lookUpsInHand;
+        this.rank = rank;
+    }
+
+    @Override
+    public CounterReader forRequest(int minute) {
+        return new ClusterReader(this, ((long) minute << Integer.SIZE) + env.random().nextInt(Integer.MAX_VALUE));
     }
 
     @Override
@@ -114,7 +133,7 @@ public final class ClusterReader implements CounterReader {
         boolean bulk = keys.size() > MOST_SMALL_KEYS || values > MOST_SMALL_VALUES;
         boolean eager = lookUpsInHand.incrementAndGet() <= MOST_EAGER_READS && values <= MOST_EAGER_VALUES;
         Duration hedge = bulk ? LONG_HEDGE : eager ? EAGER_HEDGE : SMALL_HEDGE;
-        return gather(topology, new ReadRequest(false, bulk, proof.minute(), parts), hedge)
+        return gather(topology, new ReadRequest(false, bulk, proof.minute(), rank, parts), hedge)
                 .whenComplete((_, _) -> lookUpsInHand.decrementAndGet())
                 .thenApplyAsync(found -> inOrder(found, shards, minutes), bulk ? env::spawn : Runnable::run);
     }
@@ -167,7 +186,7 @@ public final class ClusterReader implements CounterReader {
                 .mapToObj(shard -> part(proof, shard, question))
                 .toList();
         boolean bulk = scan.limit() > MOST_SMALL_TOP_ROWS;
-        return gather(topology, new ReadRequest(true, bulk, proof.minute(), parts), LONG_HEDGE)
+        return gather(topology, new ReadRequest(true, bulk, proof.minute(), rank, parts), LONG_HEDGE)
                 .thenApplyAsync(answers -> merge(scan, answers.values()), env::spawn);
     }
 

@@ -34,7 +34,7 @@ final class ReadLinks implements AutoCloseable {
 
     /** An empty read. */
     static CompletableFuture<byte[]> ping(Peers peers, String node) {
-        byte[] empty = new ReadRequest(false, false, 0, List.of()).encode();
+        byte[] empty = new ReadRequest(false, false, 0, 0, List.of()).encode();
         return peers.call(Peers.Lane.READS, node, PeerMethod.READ_COUNTS, empty, PING_TIMEOUT);
     }
 

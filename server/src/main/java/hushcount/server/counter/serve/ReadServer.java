@@ -9,6 +9,7 @@ import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.query.OverloadException;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.counter.tally.History;
 import hushcount.server.peer.PeerMethod;
@@ -20,10 +21,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Answers reads from this node's copies. Small and large reads each have a few threads and a short queue of their own,
@@ -43,15 +44,10 @@ public final class ReadServer implements AutoCloseable {
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
     private final ShardReleases releases;
-    private final Queue small;
-    private final Queue bulk;
-    private final ReadQueue bulkOrder;
-
-    private record Queue(ExecutorService threads, Semaphore room) {
-        Queue(Environment env, String name, Urgency urgency) {
-            this(env.pool(name, urgency, Math.clamp(env.processors() / 2, 1, 8)), new Semaphore(ROOM));
-        }
-    }
+    private final ExecutorService smallThreads;
+    private final Semaphore smallRoom = new Semaphore(ROOM);
+    private final ExecutorService largeThreads;
+    private final ReadQueue large;
 
     public ReadServer(
             Environment env,
@@ -62,62 +58,59 @@ public final class ReadServer implements AutoCloseable {
             IntFunction<Optional<ShardStore>> stores) {
         this.env = env;
         releases = new ShardReleases(env.maxHeapBytes() / 8);
-        small = new Queue(env, "counter-read", Urgency.RELEASE);
-        bulk = new Queue(env, "counter-bulk-read", Urgency.VERDICT);
-        bulkOrder = new ReadQueue(env, bulk.threads());
+        int threads = Math.clamp(env.processors() / 2, 1, 8);
+        smallThreads = env.pool("counter-read", Urgency.RELEASE, threads);
+        largeThreads = env.pool("counter-bulk-read", Urgency.VERDICT, threads);
+        large = new ReadQueue(env, largeThreads, threads, ROOM);
         this.views = views;
         this.hasher = hasher;
         this.files = files;
         this.stores = stores;
         peers.register(PeerMethod.READ_COUNTS, bytes -> handle(ReadRequest.decode(bytes)));
-        DayOrigins.serve(peers, () -> stores.apply(DayOrigins.SHARD), bulk.threads());
+        DayOrigins.serve(peers, () -> stores.apply(DayOrigins.SHARD), largeThreads);
         links = new ReadLinks(env, peers, views);
     }
 
     @Override
     public void close() {
         links.close();
-        small.threads().shutdownNow();
-        bulk.threads().shutdownNow();
+        smallThreads.shutdownNow();
+        largeThreads.shutdownNow();
     }
 
     private CompletableFuture<byte[]> handle(ReadRequest request) {
-        Queue queue = request.quick() ? small : bulk;
-        long deadline = env.nanoTime() + request.timeout().toNanos();
-        Executor threads = request.quick() ? small.threads() : bulkOrder.forRead(minuteOf(request), deadline);
-        int room = request.bulk() ? ROOM_OF_BULK_REQUEST : 1;
-        if (!queue.room().tryAcquire(room)) {
+        return (request.quick() ? answerSmall(request) : answerLarge(request))
+                .thenApply(ReadRequest::encodeAnswers)
+                .exceptionallyCompose(failure -> switch (failure.getCause()) {
+                    case SlowDayException slow -> CompletableFuture.completedFuture(ReadRequest.encodeSlowdown(slow.slowdown));
+                    case OverloadException _ -> CompletableFuture.completedFuture(ReadRequest.encodeOverload());
+                    case null, default -> CompletableFuture.failedFuture(failure);
+                });
+    }
+
+    /** It is not worth a second thread. */
+    private CompletableFuture<List<Optional<byte[]>>> answerSmall(ReadRequest request) {
+        if (!smallRoom.tryAcquire()) {
             return CompletableFuture.failedFuture(new IllegalStateException("it has too many reads waiting"));
         }
-        // A large read takes turns with others, a shard at a time. A small one is not worth a second thread.
-        List<List<Part>> tasks = request.quick()
-                ? List.of(request.parts())
-                : request.parts().stream().map(List::of).toList();
-        List<CompletableFuture<List<Optional<byte[]>>>> answers = tasks.stream()
-                .map(parts -> CompletableFuture.supplyAsync(() -> answer(request, parts, deadline), threads))
-                .toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .whenComplete((_, _) -> queue.room().release(room))
-                .thenApply(_ -> ReadRequest.encodeAnswers(
-                        answers.stream().flatMap(task -> task.join().stream()).toList()))
-                .exceptionallyCompose(failure -> failure.getCause() instanceof SlowDayException slow
-                        ? CompletableFuture.completedFuture(ReadRequest.encodeSlowdown(slow.slowdown))
-                        : CompletableFuture.failedFuture(failure));
+        long deadline = env.nanoTime() + request.timeout().toNanos();
+        return CompletableFuture.supplyAsync(
+                        () -> request.parts().stream()
+                                .map(part -> env.nanoTime() - deadline < 0 ? answer(request, part) : Optional.<byte[]>empty())
+                                .toList(),
+                        smallThreads)
+                .whenComplete((_, _) -> smallRoom.release());
     }
 
-    /** A look-up may be of many minutes, and stands for the newest that it can show. */
-    private static int minuteOf(ReadRequest request) {
-        return request.scan() && !request.parts().isEmpty()
-                ? Minutes.firstOf(Minutes.day(request.proofMinute()))
-                        + Scan.decode(new ByteReader(request.parts().getFirst().question()))
-                                .minute()
-                : request.proofMinute();
-    }
-
-    private List<Optional<byte[]>> answer(ReadRequest request, List<Part> parts, long deadlineNanos) {
-        return parts.stream()
-                .map(part -> env.nanoTime() - deadlineNanos < 0 ? answer(request, part) : Optional.<byte[]>empty())
-                .toList();
+    /** It takes turns with others, a shard at a time. */
+    private CompletableFuture<List<Optional<byte[]>>> answerLarge(ReadRequest request) {
+        return large.submit(
+                request.rank(),
+                request.timeout(),
+                request.bulk() ? ROOM_OF_BULK_REQUEST : 1,
+                request.parts().stream()
+                        .<Supplier<Optional<byte[]>>>map(part -> () -> answer(request, part))
+                        .toList());
     }
 
     /** Empty unless this copy holds the shard as it was published. */

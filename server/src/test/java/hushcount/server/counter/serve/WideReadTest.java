@@ -1,6 +1,7 @@
 package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
@@ -12,8 +13,10 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.OverloadException;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.identity.Genesis;
@@ -42,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,8 @@ class WideReadTest implements Peers {
     private final AtomicInteger parts = new AtomicInteger();
     private final Set<ByteBuffer> questions = ConcurrentHashMap.newKeySet();
     private volatile List<List<Row>> shardRows = ROWS;
+    private final CopyOnWriteArrayList<Long> ranks = new CopyOnWriteArrayList<>();
+    private volatile boolean overloaded;
 
     @Test
     void aTopAndASearchAskEachShardOnceAndAllAtOnce() {
@@ -144,6 +150,24 @@ class WideReadTest implements Peers {
         assertThat(reader.lookUp(topology, day, tally, MINUTE)).isCompletedWithValue(first.join());
     }
 
+    @Test
+    void aRequestKeepsItsRankWhichIsBelowThoseOfNewerMinutesAndOfTheClustersOwnReads() {
+        CounterReader older = reader.forRequest(1);
+        for (CounterReader each : List.of(older, older, reader.forRequest(2), reader)) {
+            inOneRound(each.top(topology, day, 0, KeyFilter.all(0), 3));
+        }
+
+        assertThat(List.copyOf(ranks)).hasSize(3).isSorted();
+    }
+
+    @Test
+    void aReadThatEveryCopyRefusesForOverloadSaysSo() {
+        overloaded = true;
+
+        assertThatThrownBy(reader.top(topology, day, 0, KeyFilter.all(0), 3)::join)
+                .hasCauseInstanceOf(OverloadException.class);
+    }
+
     private <T> T inOneRound(CompletableFuture<T> read) {
         assertThat(parts).hasValue(SHARDS);
         for (Runnable answer; (answer = waiting.poll()) != null; ) {
@@ -157,6 +181,12 @@ class WideReadTest implements Peers {
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] bytes, Duration timeout) {
         ReadRequest request = ReadRequest.decode(bytes);
+        if (overloaded) {
+            return CompletableFuture.completedFuture(ReadRequest.encodeOverload());
+        }
+        if (!request.parts().isEmpty()) {
+            ranks.addIfAbsent(request.rank());
+        }
         parts.addAndGet(request.parts().size());
         return new CompletableFuture<byte[]>()
                 .completeAsync(
