@@ -13,6 +13,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.async.ByteArrayFeeder;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -22,12 +23,10 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonEventParser {
     public static final int MOST_DEPTH = 64;
 
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNumberLength(EventReader.MOST_RECORD_BYTES)
-                    .maxNameLength(1024)
-                    .build())
-            .build();
+    /** A factory and its parsers remember the names that they meet, so a record with a longer one gets a factory of its own. */
+    private static final int MOST_REMEMBERED_NAME_BYTES = 1024;
+
+    private static final JsonFactory FACTORY = factoryForNamesUpTo(MOST_REMEMBERED_NAME_BYTES);
     private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] LINE_END = {'\n'};
     private static final int MOST_MESSAGE_CHARS = 160;
@@ -45,7 +44,7 @@ public final class JsonEventParser {
     private final EventLayout layout;
     private final ParsedEvent event;
     private final FlatObjects flat;
-    private JsonParser parser = newParser();
+    private JsonParser parser = newParser(FACTORY);
 
     public JsonEventParser(EventLayout layout) {
         this.layout = layout;
@@ -75,13 +74,19 @@ public final class JsonEventParser {
             return event;
         }
         try {
-            if (!flat.read(bytes, from, to, event)) {
+            try {
+                if (!flat.read(bytes, from, to, event)) {
+                    event.begin(line);
+                    event.setRaw(bytes, start, to);
+                    readRecord(bytes, from, to);
+                }
+                event.finish();
+                explainMissing(FACTORY, bytes, from, to);
+            } catch (StreamConstraintsException longName) {
                 event.begin(line);
                 event.setRaw(bytes, start, to);
-                readRecord(bytes, from, to);
+                readWithLongNames(bytes, from, to);
             }
-            event.finish();
-            explainMissing(bytes, from, to);
         } catch (Malformed e) {
             startOver(String.valueOf(e.getMessage()));
         } catch (JacksonException e) {
@@ -91,15 +96,24 @@ public final class JsonEventParser {
         return event;
     }
 
+    private void readWithLongNames(byte[] bytes, int from, int to) throws Malformed {
+        JsonFactory own = factoryForNamesUpTo(EventReader.MOST_RECORD_BYTES);
+        parser = newParser(own);
+        readRecord(bytes, from, to);
+        parser = newParser(FACTORY);
+        event.finish();
+        explainMissing(own, bytes, from, to);
+    }
+
     /** For a person at a command line, shows what the record has in place of a source. */
-    private void explainMissing(byte[] bytes, int from, int to) {
+    private void explainMissing(JsonFactory factory, byte[] bytes, int from, int to) {
         int source = layout.timeFormat().hasOptions() ? event.missingSource() : EventLayout.UNREAD;
         if (source == EventLayout.UNREAD) {
             return;
         }
         List<String> names = new ArrayList<>();
         String advice = layout.adviceIfMissing(source);
-        try (JsonParser members = FACTORY.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
+        try (JsonParser members = factory.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
             members.nextToken();
             while (members.nextToken() == JsonToken.PROPERTY_NAME) {
                 names.add(members.currentName());
@@ -211,10 +225,19 @@ public final class JsonEventParser {
 
     private void startOver(String reason) {
         event.overrule(reason);
-        parser = newParser();
+        parser = newParser(FACTORY);
     }
 
-    private static JsonParser newParser() {
-        return FACTORY.createNonBlockingByteArrayParser(ObjectReadContext.empty());
+    private static JsonParser newParser(JsonFactory factory) {
+        return factory.createNonBlockingByteArrayParser(ObjectReadContext.empty());
+    }
+
+    private static JsonFactory factoryForNamesUpTo(int mostBytes) {
+        return JsonFactory.builder()
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxNumberLength(EventReader.MOST_RECORD_BYTES)
+                        .maxNameLength(mostBytes)
+                        .build())
+                .build();
     }
 }

@@ -52,6 +52,25 @@ class EventReaderTest {
         return read(text.getBytes(UTF_8), format);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1025, 60_000, EventReader.MOST_RECORD_BYTES - 200})
+    void aMemberThatIsNotReadMayHaveAnyName(int bytes) throws IOException {
+        String name = "\"" + "n".repeat(bytes) + "\"";
+        String flat = json("\"t\"," + name + ":1");
+        String nested = json("\"t\",\"more\":{" + name + ":[]}");
+        String broken = json("\"t\"," + name + ":}");
+
+        assertThat(read("[" + String.join(",", flat, nested, GOOD) + "]", Format.JSON))
+                .containsExactly(READ, READ, READ);
+        assertThat(read(String.join("\n", flat, nested, broken, nested.replace("user", "who"), GOOD), Format.NDJSON))
+                .satisfiesExactly(
+                        first -> assertThat(first).isEqualTo(READ),
+                        second -> assertThat(second).isEqualTo(READ),
+                        third -> assertThat(third).contains("malformed JSON"),
+                        fourth -> assertThat(fourth).contains("\"user\" is missing"),
+                        last -> assertThat(last).isEqualTo(READ));
+    }
+
     @Test
     void valuesAreTakenAsTheyAre() throws IOException {
         String lines = String.join(
