@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
@@ -69,6 +70,13 @@ public final class Kafka {
         Map<String, Object> properties = merge(defaults, Map.of("enable.idempotence", "true", "acks", "all"));
         properties.compute("transactional.id", (_, _) -> transactionalId);
         return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    /** Of a producer, which refuses a larger record. */
+    public int mostRequestBytes() {
+        String name = ProducerConfig.MAX_REQUEST_SIZE_CONFIG;
+        String usual = String.valueOf(ProducerConfig.configDef().defaultValues().get(name));
+        return Integer.parseInt(property(name, usual).strip());
     }
 
     public Admin admin() {

@@ -43,6 +43,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     private final String topic;
     private final Kafka kafka;
     private final Admin admin;
+    private final RowRecords records;
     private Producer<byte[], byte[]> producer;
     private Optional<Instant> lastRelease;
     private final boolean lostItsPlace;
@@ -62,6 +63,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
                     && consumer.beginningOffsets(partitions).values().stream().anyMatch(offset -> offset > 0);
         }
         admin = kafka.admin();
+        records = new RowRecords(topic, kafka.mostRequestBytes());
     }
 
     private Producer<byte[], byte[]> newProducer() {
@@ -228,14 +230,9 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
             }
         }
 
-        /** A row's fields stand between its minute and its count. */
         private void sendRow(ObjectNode row, String line) {
-            row.retain(row.propertyNames().stream()
-                    .takeWhile(name -> !name.equals("count"))
-                    .filter(name -> !name.equals("minute"))
-                    .toList());
             var _ = producer.send(
-                    new ProducerRecord<>(topic, Json.write(row), line.getBytes(UTF_8)), (place, problem) -> {
+                    records.of(row, line), (place, problem) -> {
                         if (problem == null) {
                             rows.merge(place.partition(), 1L, Long::sum);
                         } else {

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
+import hushcount.server.identity.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,9 +17,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Every minute gets one marker on every partition, whatever happens to Kafka or happened to the cluster. */
 @Lengthy
@@ -125,6 +129,39 @@ class TopicExportIT {
                         START + " true");
     }
 
+    @Test
+    void aRowThatIsTooLargeForKafkaHasItsDetailsCutUnlessTheLimitsAreRaised() throws Exception {
+        List<String> catalogue = new ArrayList<>(List.of("track,title,artist,album"));
+        IntStream.range(0, 1000).forEach(n -> catalogue.add("long,%0600d,%<0600d,Short".formatted(n)));
+        Files.write(work.resolve("catalogue.csv"), catalogue);
+        Cli.in(work).run("admin", "catalogue", "store", "catalogue.csv", "--dir", "cluster").ok();
+        new Tally().post(cluster.api(Role.INGEST), Play.crowd(5000, "long", "US", open));
+        Instant minute = publish();
+        create("narrow");
+        admin.createTopics(List.of(new NewTopic("wide", 1, (short) 1).configs(Map.of("max.message.bytes", "5000000"))))
+                .all()
+                .get();
+        Files.writeString(work.resolve("raised"), Files.readString(work.resolve("usual")) + "max.request.size=5000000");
+
+        Cli.Run narrow = export("narrow", "usual", "--to " + minute).finish();
+        narrow.ok();
+        export("wide", "raised", "--to " + minute).finish().ok();
+
+        assertThat(narrow.err()).contains("max.request.size");
+        ConsumerRecord<String, String> cut = records("narrow", 0, minute).getFirst();
+        ConsumerRecord<String, String> whole = records("wide", 0, minute).getFirst();
+        assertThat(cut.key()).isEqualTo(whole.key());
+        assertThat(whole.headers()).isEmpty();
+        assertThat(cut.headers().lastHeader("hushcount-cut").value()).asString(UTF_8).isEqualTo("title,artist");
+        ObjectNode expected = (ObjectNode) Json.MAPPER.readTree(whole.value());
+        for (String detail : List.of("title", "artist")) {
+            String text = expected.get(detail).asString();
+            assertThat(text.length()).isGreaterThan(600_000);
+            expected.put(detail, text.substring(0, 1024) + "…");
+        }
+        assertThat(Json.MAPPER.readTree(cut.value())).isEqualTo(expected);
+    }
+
     private void create(String topic) throws Exception {
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
     }
@@ -156,22 +193,29 @@ class TopicExportIT {
     }
 
     private List<String> markers(String topic, int partition, Instant last) {
+        return markersAmong(records(topic, partition, last));
+    }
+
+    private static List<String> markersAmong(List<ConsumerRecord<String, String>> records) {
+        return records.stream()
+                .map(record -> Json.MAPPER.readTree(record.value()))
+                .filter(value -> value.has("release"))
+                .map(value -> value.get("release").asString() + " " + value.get("published"))
+                .toList();
+    }
+
+    private List<ConsumerRecord<String, String>> records(String topic, int partition, Instant last) {
         Map<String, Object> properties =
                 broker.client(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));
-        List<String> markers = new ArrayList<>();
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
         try (KafkaConsumer<String, String> consumer =
                 new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
             consumer.assign(List.of(new TopicPartition(topic, partition)));
             Eventually.holdsWithin(Cli.PATIENCE, () -> {
-                for (var record : consumer.poll(Duration.ofMillis(50))) {
-                    JsonNode value = Json.MAPPER.readTree(record.value());
-                    if (value.has("release")) {
-                        markers.add(value.get("release").asString() + " " + value.get("published"));
-                    }
-                }
-                return markers.contains(last + " true");
+                consumer.poll(Duration.ofMillis(50)).forEach(records::add);
+                return markersAmong(records).contains(last + " true");
             });
         }
-        return markers;
+        return records;
     }
 }
