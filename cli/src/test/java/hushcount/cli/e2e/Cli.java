@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -23,11 +22,6 @@ import tools.jackson.databind.JsonNode;
 record Cli(Path launcher, Path workDir, Map<String, String> environment) {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
     static final Duration PATIENCE = Duration.ofMinutes(2);
-
-    /** These only compute, so how long they take says more about the machine than about them. */
-    private static final Set<String> COMPUTING_COMMANDS = Set.of("replay", "plan");
-
-    private static final Duration PATIENCE_FOR_COMPUTING = Duration.ofMinutes(30);
 
     static Cli in(Path workDir) {
         return new Cli(ROOT.resolve("bin/hushcount"), workDir, Map.of("LC_ALL", "C", "TZ", "Pacific/Chatham"));
@@ -41,8 +35,7 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
 
     /** Runs to the end, with nothing on standard input. */
     Run run(Object... arguments) {
-        boolean computes = arguments.length > 0 && COMPUTING_COMMANDS.contains(arguments[0].toString());
-        return start(arguments).finishWithin(computes ? PATIENCE_FOR_COMPUTING : PATIENCE);
+        return start(arguments).finish();
     }
 
     Run start(Object... arguments) {
@@ -85,16 +78,12 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
         }
 
         Run finish() {
-            return finishWithin(PATIENCE);
-        }
-
-        private Run finishWithin(Duration patience) {
             try {
                 process.getOutputStream().close();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            if (!Eventually.holdsWithin(patience, () -> !process.isAlive())) {
+            if (!Eventually.holdsWithin(PATIENCE, () -> !process.isAlive())) {
                 process.destroyForcibly();
                 throw new AssertionError("the command did not end\n" + transcript());
             }
