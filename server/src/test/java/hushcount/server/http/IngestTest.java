@@ -94,11 +94,14 @@ class IngestTest extends WithStagedNode {
 
     @Test
     void aReasonNamesNoOptionOfTheParser() throws Exception {
-        for (String value : List.of("NaN", "-Infinity", "+1", "/* none */ 1", "{\"" + "n".repeat(5000) + "\":1}")) {
+        for (String value : List.of("NaN", "-Infinity", "+1", "/* none */ 1")) {
             assertThat(post(NDJSON, "{\"length\":" + value + "}").text())
                     .contains("malformed JSON")
                     .doesNotContain("Feature", "`");
         }
+        assertThat(node.post("analyst", "/v1/counts", "application/json", "{\"" + "n".repeat(5000) + "\":1}").text())
+                .contains("longer than 1,024 bytes")
+                .doesNotContain("Feature", "`");
     }
 
     @Test
