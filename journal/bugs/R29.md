@@ -24,3 +24,6 @@ Three nodes ran on four cores of a busy machine, once each way, from a build tha
 **Not tried.** Keeping the filter's eleven sums for each such key, which would make its record over six times as large. Keeping a leader's tag through a planned hand-over, which changes the proof.
 
 **Tests.** `ManySaltsTest`. What is left has `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts`, which is expected to fail.
+
+**A second look** changed nothing. Every salt draws at least one Gaussian of its own, which has a weight in each later value, so no rearrangement that keeps the published bits can skip a salt.
+Fewer salts need a tag that outlives its leader. But the proof rests on a tag being only in one leader's memory: a logged one comes back with the disks, and one that is handed over covers no crash, and needs a new argument that only one history can use it.
