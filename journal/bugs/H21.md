@@ -19,12 +19,23 @@ The 369 reads of the real runs left no logs, but four of those six clusters had 
 **Cause.** Large reads waited in order of arrival, so under overload each reached the thread as its 20 s ran out. Every node asks the same copies, so no other node did better.
 After 8 s a read also asks the other copies, which adds to the load.
 
-**Fix, in part.** Once a share has waited 8 s, a node does those of the newest minute first (`ReadQueue`). All nodes so favour the same reads, which is needed, since a read fails with any of its shares.
+**First fix.** Once a share has waited 8 s, a node does those of the newest minute first (`ReadQueue`). All nodes so favour the same reads, which is needed, since a read fails with any of its shares.
 
 **Seen.** On the same data, tops of the newest minute were mixed with risers of old ones, six reads a second. Without the fix 22 of 157 tops failed, and with it none.
 
 **Cost.** Under such overload, reads of old minutes get only what is left.
 
-**Still open.** Too many costly reads of one minute, such as large look-ups, still expire together. Refusing some on each node would not do, since each would refuse others.
+**Second fix.** Too many costly reads of one minute still expired together, and refusing some on each node would not do, since each would refuse others. So the node that takes a request draws a lot for it,
+which with its minute is its *rank* on every counter and in all its rounds. A counter that is behind does the highest rank first. It refuses a lower one that has had no thread for 10 s, and in the 30 s after that, for 1 s.
+A full queue gives up its lowest rank, where it refused the newcomer. The planner's reads rank above all others.
 
-**Tests.** `ReadQueueTest`, of which one is expected to fail.
+**Seen.** Three nodes on four cores of a busy machine, once each way. For 50 s, 300 readers asked for a search of one minute that takes 0.5 s alone.
+
+| Reads begun after the first 20 s | Before | After |
+|---|---|---|
+| Answered | 0 | 41 |
+| Refused | 572, after 20 s | 1,483, after 3.1 s in the median and 12 s at most |
+
+**Cost.** A read that waited 10 to 20 s for its turn was answered, and may now be refused. For 30 s after an overload, so may one that waits a second at each copy. A download or stream that draws a low lot can break off.
+
+**Tests.** `ReadQueueTest`, and `WideReadTest` for the rank and the refusal.

@@ -62,9 +62,10 @@ final class RowRecords {
 
     private void warnOnce(byte[] key) {
         if (!hasWarned) {
-            System.err.println("The row of " + new String(key, UTF_8) + " is too large for Kafka, so its details are cut, as"
-                    + " those of any such row will be. To keep them whole, raise max.request.size in --kafka-config and"
-                    + " the topic's max.message.bytes.");
+            System.err.println(
+                    "The row of " + new String(key, UTF_8) + " is too large for Kafka, so its details are cut, as"
+                            + " those of any such row will be. To keep them whole, raise max.request.size in --kafka-config and"
+                            + " the topic's max.message.bytes.");
         }
         hasWarned = true;
     }

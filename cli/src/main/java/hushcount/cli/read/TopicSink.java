@@ -231,14 +231,13 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
         }
 
         private void sendRow(ObjectNode row, String line) {
-            var _ = producer.send(
-                    records.of(row, line), (place, problem) -> {
-                        if (problem == null) {
-                            rows.merge(place.partition(), 1L, Long::sum);
-                        } else {
-                            failure = problem;
-                        }
-                    });
+            var _ = producer.send(records.of(row, line), (place, problem) -> {
+                if (problem == null) {
+                    rows.merge(place.partition(), 1L, Long::sum);
+                } else {
+                    failure = problem;
+                }
+            });
         }
 
         private void sendMarkers(ObjectNode marker) {

@@ -134,7 +134,9 @@ class TopicExportIT {
         List<String> catalogue = new ArrayList<>(List.of("track,title,artist,album"));
         IntStream.range(0, 1000).forEach(n -> catalogue.add("long,%0600d,%<0600d,Short".formatted(n)));
         Files.write(work.resolve("catalogue.csv"), catalogue);
-        Cli.in(work).run("admin", "catalogue", "store", "catalogue.csv", "--dir", "cluster").ok();
+        Cli.in(work)
+                .run("admin", "catalogue", "store", "catalogue.csv", "--dir", "cluster")
+                .ok();
         new Tally().post(cluster.api(Role.INGEST), Play.crowd(5000, "long", "US", open));
         Instant minute = publish();
         create("narrow");
@@ -152,7 +154,9 @@ class TopicExportIT {
         ConsumerRecord<String, String> whole = records("wide", 0, minute).getFirst();
         assertThat(cut.key()).isEqualTo(whole.key());
         assertThat(whole.headers()).isEmpty();
-        assertThat(cut.headers().lastHeader("hushcount-cut").value()).asString(UTF_8).isEqualTo("title,artist");
+        assertThat(cut.headers().lastHeader("hushcount-cut").value())
+                .asString(UTF_8)
+                .isEqualTo("title,artist");
         ObjectNode expected = (ObjectNode) Json.MAPPER.readTree(whole.value());
         for (String detail : List.of("title", "artist")) {
             String text = expected.get(detail).asString();

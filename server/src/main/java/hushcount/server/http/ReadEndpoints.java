@@ -106,8 +106,8 @@ final class ReadEndpoints {
         Integer minute = minute(query.option("minute"));
         String since = query.option("since");
         Catalogue catalogue = catalogues.current();
-        Function<Release, Table> lookUp = release ->
-                lookUps(exchange, catalogue, release.minute()).one(named(exchange, release), Query.since(since, release), query.fields());
+        Function<Release, Table> lookUp = release -> lookUps(exchange, catalogue, release.minute())
+                .one(named(exchange, release), Query.since(since, release), query.fields());
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -145,7 +145,10 @@ final class ReadEndpoints {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Timeline timeline = timeline(exchange, query);
-        send(exchange, lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields()), format);
+        send(
+                exchange,
+                lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields()),
+                format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
@@ -229,7 +232,10 @@ final class ReadEndpoints {
             makeRoomForPages(exchange);
         }
         if (groupBy != null) {
-            send(exchange, listings(exchange, release).topGroups(release, period, query.selection(), groupBy, n), format);
+            send(
+                    exchange,
+                    listings(exchange, release).topGroups(release, period, query.selection(), groupBy, n),
+                    format);
             return;
         }
         exchange.reply().takeTurn();
@@ -248,7 +254,11 @@ final class ReadEndpoints {
     }
 
     private Listings listings(Exchange exchange, Release release) {
-        return new Listings(Environment.SYSTEM, counters.forRequest(release.minute()), catalogues.current(), new ReadRoom(exchange));
+        return new Listings(
+                Environment.SYSTEM,
+                counters.forRequest(release.minute()),
+                catalogues.current(),
+                new ReadRoom(exchange));
     }
 
     private void privacy(Exchange exchange) {

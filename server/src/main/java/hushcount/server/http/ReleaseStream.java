@@ -116,7 +116,11 @@ final class ReleaseStream {
     private long writeRows(Exchange exchange, Release release, Selection selection)
             throws IOException, InterruptedException {
         awaitRoom(exchange);
-        long rows = new Listings(Environment.SYSTEM, counters.forRequest(release.minute()), catalogues.current(), new ReadRoom(exchange))
+        long rows = new Listings(
+                        Environment.SYSTEM,
+                        counters.forRequest(release.minute()),
+                        catalogues.current(),
+                        new ReadRoom(exchange))
                 .all(release, selection, true)
                 .writeTo(exchange.reply(), RowFormat.NDJSON);
         exchange.reply().endTurn();

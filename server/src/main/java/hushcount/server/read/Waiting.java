@@ -28,7 +28,8 @@ public final class Waiting {
                 throw refusal;
             }
             if (e.getCause() instanceof OverloadException) {
-                throw new Refusal(503, "The cluster has more large reads than it can answer. Try again, with fewer at once.");
+                throw new Refusal(
+                        503, "The cluster has more large reads than it can answer. Try again, with fewer at once.");
             }
             LOG.debug("Answering 503: {}", detail, e);
         } catch (InterruptedException e) {

@@ -99,7 +99,8 @@ class IngestTest extends WithStagedNode {
                     .contains("malformed JSON")
                     .doesNotContain("Feature", "`");
         }
-        assertThat(node.post("analyst", "/v1/counts", "application/json", "{\"" + "n".repeat(5000) + "\":1}").text())
+        assertThat(node.post("analyst", "/v1/counts", "application/json", "{\"" + "n".repeat(5000) + "\":1}")
+                        .text())
                 .contains("longer than 1,024 bytes")
                 .doesNotContain("Feature", "`");
     }

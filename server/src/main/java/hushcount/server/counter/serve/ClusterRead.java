@@ -195,6 +195,7 @@ final class ClusterRead {
     private UnavailableException unavailable() {
         return wanted.values().stream().anyMatch(shard -> shard.metOverload)
                 ? new OverloadException()
-                : new UnavailableException("counter shards " + wanted.keySet() + " cannot be read (" + lastRefusal + ")");
+                : new UnavailableException(
+                        "counter shards " + wanted.keySet() + " cannot be read (" + lastRefusal + ")");
     }
 }

@@ -78,7 +78,8 @@ public final class ClusterReader implements CounterReader {
 
     @Override
     public CounterReader forRequest(int minute) {
-        return new ClusterReader(this, ((long) minute << Integer.SIZE) + env.random().nextInt(Integer.MAX_VALUE));
+        return new ClusterReader(
+                this, ((long) minute << Integer.SIZE) + env.random().nextInt(Integer.MAX_VALUE));
     }
 
     @Override

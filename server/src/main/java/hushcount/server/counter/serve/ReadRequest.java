@@ -63,7 +63,11 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, long rank, int s
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().writeByte(VERSION);
-        out.writeBoolean(scan).writeBoolean(bulk).writeInt(proofMinute).writeLong(rank).writeVarint(slowdown);
+        out.writeBoolean(scan)
+                .writeBoolean(bulk)
+                .writeInt(proofMinute)
+                .writeLong(rank)
+                .writeVarint(slowdown);
         parts.forEach(
                 part -> out.writeVarint(part.shard()).writeLong(part.digest()).writeBytes(part.question()));
         return out.toByteArray();
@@ -72,8 +76,8 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, long rank, int s
     static ReadRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "a read of counters");
-        ReadRequest request =
-                new ReadRequest(in.readBoolean(), in.readBoolean(), in.readInt(), in.readLong(), in.readVarint(), new ArrayList<>());
+        ReadRequest request = new ReadRequest(
+                in.readBoolean(), in.readBoolean(), in.readInt(), in.readLong(), in.readVarint(), new ArrayList<>());
         while (in.hasRemaining()) {
             request.parts.add(new Part(in.readVarint(), in.readLong(), in.readBytes()));
         }
@@ -81,7 +85,11 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, long rank, int s
     }
 
     static byte[] encodeSlowdown(int needed) {
-        return new ByteWriter().writeByte(VERSION).writeVarint(SLOW_DAY).writeVarint(needed).toByteArray();
+        return new ByteWriter()
+                .writeByte(VERSION)
+                .writeVarint(SLOW_DAY)
+                .writeVarint(needed)
+                .toByteArray();
     }
 
     static byte[] encodeOverload() {

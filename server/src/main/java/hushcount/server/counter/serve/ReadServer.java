@@ -82,7 +82,8 @@ public final class ReadServer implements AutoCloseable {
         return (request.quick() ? answerSmall(request) : answerLarge(request))
                 .thenApply(ReadRequest::encodeAnswers)
                 .exceptionallyCompose(failure -> switch (failure.getCause()) {
-                    case SlowDayException slow -> CompletableFuture.completedFuture(ReadRequest.encodeSlowdown(slow.slowdown));
+                    case SlowDayException slow ->
+                        CompletableFuture.completedFuture(ReadRequest.encodeSlowdown(slow.slowdown));
                     case OverloadException _ -> CompletableFuture.completedFuture(ReadRequest.encodeOverload());
                     case null, default -> CompletableFuture.failedFuture(failure);
                 });
@@ -96,7 +97,9 @@ public final class ReadServer implements AutoCloseable {
         long deadline = env.nanoTime() + request.timeout().toNanos();
         return CompletableFuture.supplyAsync(
                         () -> request.parts().stream()
-                                .map(part -> env.nanoTime() - deadline < 0 ? answer(request, part) : Optional.<byte[]>empty())
+                                .map(part -> env.nanoTime() - deadline < 0
+                                        ? answer(request, part)
+                                        : Optional.<byte[]>empty())
                                 .toList(),
                         smallThreads)
                 .whenComplete((_, _) -> smallRoom.release());

@@ -150,7 +150,8 @@ class ReadQueueTest implements Clock {
 
     private void ask(int read, long rank, int rounds) {
         long askedNanos = nanos;
-        CompletableFuture<?>[] parts = nodes.stream().map(node -> node.ask(rank)).toArray(CompletableFuture[]::new);
+        CompletableFuture<?>[] parts =
+                nodes.stream().map(node -> node.ask(rank)).toArray(CompletableFuture[]::new);
         for (CompletableFuture<?> part : parts) {
             var _ = part.whenComplete((_, failure) -> {
                 if (failure instanceof OverloadException) {
