@@ -7,6 +7,9 @@ import static hushcount.server.counter.CounterCluster.SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
@@ -164,6 +167,24 @@ class RecoveryTest {
         Files.delete(cluster.file("n1", 1, DAY, "archive"));
         await("the archive is replaced", () -> differ(archive, damaged));
         awaitArchives("n1");
+        expectOnlyFrom("n1", DAY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherShardsArchiveIsReplaced(boolean whileStopped) throws IOException {
+        cluster.playThrough(MORNING);
+        awaitArchives("n1", "n2", "n3");
+        if (whileStopped) {
+            cluster.stop("n1");
+        }
+        Path archive = cluster.file("n1", 0, DAY, "archive");
+        Path foreign = cluster.file("n1", 1, DAY, "archive");
+        Files.move(Files.copy(foreign, root.resolve("foreign")), archive, StandardCopyOption.ATOMIC_MOVE);
+        if (whileStopped) {
+            cluster.start("n1");
+        }
+        await("the archive is replaced", () -> differ(archive, foreign));
         expectOnlyFrom("n1", DAY);
     }
 

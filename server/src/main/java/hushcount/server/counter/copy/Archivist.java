@@ -86,7 +86,7 @@ public final class Archivist {
 
     private void scrubArchive(View view, int day) throws IOException {
         try (Archive archive = Archive.open(store.directory.archive(day))) {
-            DayContents contents = archive.contents();
+            DayContents contents = store.requireOwn(archive.contents(), day);
             contents.sections().forEach(Section::verify);
             view.schedule().day(day).map(Day::closing).ifPresent(closing -> Match.require(contents.commit(), closing));
         }

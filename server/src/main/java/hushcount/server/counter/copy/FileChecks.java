@@ -5,7 +5,6 @@ import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
-import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.tally.Audit;
@@ -21,10 +20,7 @@ final class FileChecks {
     private FileChecks() {}
 
     static void checkArchive(Path file, int shard, int day, KeyHasher hasher, View view) throws IOException {
-        Identity identity = checkArchive(file, hasher, view).identity();
-        if (identity.shard() != shard || identity.day() != day) {
-            throw new DamageException("it is the archive of another shard or day");
-        }
+        checkArchive(file, hasher, view).identity().require(shard, day);
     }
 
     /** Throws unless the file holds exactly what was published of a closed day. */

@@ -229,7 +229,7 @@ public final class ShardStore implements AutoCloseable {
     synchronized void confirm(Publication closing) {
         int day = Minutes.day(closing.minute());
         try (Archive archive = Archive.open(directory.archive(day))) {
-            Match.require(archive.contents().commit(), closing);
+            Match.require(requireOwn(archive.contents(), day).commit(), closing);
             archivedEnds.put(day, endOf(closing));
         } catch (IOException | DamageException | InternalError e) {
             noteDamage(day, e);
@@ -249,10 +249,16 @@ public final class ShardStore implements AutoCloseable {
 
     DayContents archive(int day) throws IOException {
         try {
-            return openArchives.contents(directory.archive(day));
+            return requireOwn(openArchives.contents(directory.archive(day)), day);
         } catch (NoSuchFileException e) {
             throw new DamageException(e.getFile() + " is missing");
         }
+    }
+
+    /** Another shard's archive matches the release too, by that shard's digest. */
+    DayContents requireOwn(DayContents archive, int day) {
+        archive.commit().identity().require(shard, day);
+        return archive;
     }
 
     static Optional<Plan> planOf(View view, Identity identity) {
@@ -288,9 +294,7 @@ public final class ShardStore implements AutoCloseable {
                 return Optional.empty();
             }
             Identity identity = contents.commit().identity();
-            if (identity.shard() != shard || identity.day() != day) {
-                throw new DamageException("the file is that of another shard or day");
-            }
+            identity.require(shard, day);
             loaded = planOf(view, identity)
                     .map(plan -> new LiveDay(restore(contents, plan), log))
                     .orElse(null);
