@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.Collection;
 import hushcount.env.Clock;
 import hushcount.server.raft.FloorRule.Floor;
 import java.io.IOException;
@@ -46,6 +47,25 @@ final class Gate {
     /** Asks another replica how far it is, once it has moved to at least that term. Empty if it does not answer. */
     interface Survey {
         CompletableFuture<Optional<ReplicaStanding>> ask(String node, long leastTerm);
+
+        /** Asks the other members and everyone that an answer names, and keeps the answers from that term on. Blocks. */
+        default Map<String, ReplicaStanding> askAround(String self, Collection<String> members, long leastTerm) {
+            Map<String, ReplicaStanding> answers = new HashMap<>();
+            Set<String> asked = new HashSet<>(Set.of(self));
+            Set<String> toAsk = new HashSet<>(members);
+            toAsk.removeAll(asked);
+            while (!toAsk.isEmpty()) {
+                Map<String, CompletableFuture<Optional<ReplicaStanding>>> calls = new HashMap<>();
+                toAsk.forEach(node -> calls.put(node, ask(node, leastTerm)));
+                asked.addAll(toAsk);
+                calls.forEach((node, call) -> call.join()
+                        .filter(answer -> answer.term() >= leastTerm)
+                        .ifPresent(answer -> answers.put(node, answer)));
+                answers.values().forEach(answer -> toAsk.addAll(answer.members().all()));
+                toAsk.removeAll(asked);
+            }
+            return answers;
+        }
     }
 
     /** Has another replica record this one's new number of {@link Successions}. */
@@ -114,6 +134,11 @@ final class Gate {
 
     String reason() {
         return reason;
+    }
+
+    /** Between runs, no entry that this replica has acknowledged is later. Empty until a floor is known. */
+    Optional<TermIndex> floorEntry() {
+        return Optional.ofNullable(floor).map(Floor::last);
     }
 
     long floorTerm() {
@@ -344,24 +369,12 @@ final class Gate {
         reason = "catching up to entry " + found.last().getIndex();
     }
 
-    /** Asks the caller's members and everyone that an answer names, and keeps the answers from the given term on. */
     private Map<String, ReplicaStanding> survey(ReplicaStanding own, GroupView view, long leastTerm, Survey means)
             throws IOException {
-        Map<String, ReplicaStanding> answers = new HashMap<>(Map.of(self, own));
-        Set<String> asked = new HashSet<>(answers.keySet());
-        Set<String> toAsk = new HashSet<>(view.members());
-        toAsk.addAll(own.members().all());
-        toAsk.removeAll(asked);
-        while (!toAsk.isEmpty()) {
-            Map<String, CompletableFuture<Optional<ReplicaStanding>>> calls = new HashMap<>();
-            toAsk.forEach(node -> calls.put(node, means.ask(node, leastTerm)));
-            asked.addAll(toAsk);
-            calls.forEach((node, call) -> call.join()
-                    .filter(answer -> answer.term() >= leastTerm)
-                    .ifPresent(answer -> answers.put(node, answer)));
-            answers.values().forEach(answer -> toAsk.addAll(answer.members().all()));
-            toAsk.removeAll(asked);
-        }
+        Set<String> members = new HashSet<>(view.members());
+        members.addAll(own.members().all());
+        Map<String, ReplicaStanding> answers = means.askAround(self, members, leastTerm);
+        answers.put(self, own);
         Successions heard = Successions.knownTo(answers.values());
         heardOfSelf = Math.max(heardOfSelf, heard.of(self));
         if (heardOfSelf > files.successions().of(self)) {

@@ -1,5 +1,7 @@
 package hushcount.server.raft;
 
+import java.util.Optional;
+import hushcount.server.store.UnreadableFileException;
 import hushcount.formats.Json;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
@@ -43,6 +45,7 @@ final class IntactMark {
     private volatile State state = State.ABSENT;
     private volatile long syncedEntries;
     private volatile Successions successions = Successions.NONE;
+    private volatile @Nullable UnreadableFileException failedRead;
 
     IntactMark(Path directory) {
         this.directory = directory;
@@ -57,8 +60,14 @@ final class IntactMark {
         return syncedEntries - 1;
     }
 
+    /** Present if the last load took the files for a copy only because it could not read the mark. */
+    Optional<UnreadableFileException> failedRead() {
+        return Optional.ofNullable(failedRead);
+    }
+
     void load() throws IOException {
         locked(() -> {
+            failedRead = null;
             long entries = relatedFiles().stream()
                     .map(file -> file.getFileName().toString())
                     .filter(name -> name.matches(NAME + "-\\d{1,18}"))
@@ -161,6 +170,9 @@ final class IntactMark {
             Content content = Json.read(AtomicFile.read(file(), FORMAT), Content.class);
             successions = content.successions();
             return FileIdentity.of(file()).equals(content.identity());
+        } catch (UnreadableFileException e) {
+            failedRead = e;
+            return false;
         } catch (DamagedFileException e) {
             return false;
         }

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.Objects;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
@@ -35,8 +36,8 @@ final class LogFiles {
     private static final LogSegment.Visitor UNSEEN = (_, _, _) -> {};
 
     interface Quarantine {
-        /** Moves the file away, and returns where to. */
-        Path setAside(Path file, String why) throws IOException;
+        /** Moves the file away, and returns where to. Throws if the file must stay. */
+        Path setAside(Path file, IOException why) throws IOException;
     }
 
     interface EntrySource {
@@ -175,7 +176,7 @@ final class LogFiles {
             boolean follows = segment.first() == last.getIndex() + 1
                     || (last.equals(snapshot) && segment.first() <= snapshot.getIndex());
             if (!follows) {
-                quarantine.setAside(segment.file(), "the entries before it are missing");
+                quarantine.setAside(segment.file(), new IOException("the entries before it are missing"));
                 continue;
             }
             LogSegment.Contents contents = readsAll ? segment.read(UNSEEN) : segment.skim(UNSEEN);
@@ -191,7 +192,8 @@ final class LogFiles {
             }
             long next = segment.first() + entries.size();
             if (!contents.whole() || (segment.isOpen() && Math.max(next, last.getIndex() + 1) <= mark.syncedIndex())) {
-                String why = "entry " + next + " is damaged or missing";
+                IOException why = Objects.requireNonNullElse(
+                        contents.failedRead(), new IOException("entry " + next + " is damaged or missing"));
                 Path aside = quarantine.setAside(segment.file(), why);
                 if (entries.isEmpty()) {
                     continue;

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.UnreadableFileException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
@@ -51,8 +52,13 @@ record LogSegment(Path file, long first, long last) {
      *
      * @param bytes where they end
      * @param whole nothing is missing, except perhaps a last write that a power cut tore
+     * @param failedRead why nothing could be read, if so
      */
-    record Contents(List<TermIndex> entries, int bytes, boolean whole) {}
+    record Contents(List<TermIndex> entries, int bytes, boolean whole, @Nullable UnreadableFileException failedRead) {
+        Contents(List<TermIndex> entries, int bytes, boolean whole) {
+            this(entries, bytes, whole, null);
+        }
+    }
 
     interface Visitor {
         void accept(LogEntryProto entry, int offset, int length);
@@ -140,8 +146,8 @@ record LogSegment(Path file, long first, long last) {
         byte[] bytes;
         try {
             bytes = DiskReads.attempt(file, () -> FileChannels.readInPieces(file));
-        } catch (DamagedFileException e) {
-            return new Contents(entries, 0, false);
+        } catch (UnreadableFileException e) {
+            return new Contents(entries, 0, false, e);
         }
         int offset = HEADER.length;
         if (bytes.length < offset || !Arrays.equals(bytes, 0, offset, HEADER, 0, offset)) {

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.function.BooleanSupplier;
 import hushcount.rpc.RpcException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
@@ -200,40 +201,47 @@ final class ReplicaFiles {
         Directories.deleteTree(directory);
     }
 
-    /** Makes the files fit to start from, whatever has happened to them. Returns the last entry that they hold. */
-    TermIndex recover() throws IOException {
+    /**
+     * Makes the files fit to start from, whatever has happened to them. Returns the last entry that they hold.
+     *
+     * @param isSpare asked if a file fails to read. Unless the group can spare this copy, the file stays, and this throws.
+     */
+    TermIndex recover(BooleanSupplier isSpare) throws IOException {
         suspectDamage();
-        return recoverQuickly();
+        return recoverQuickly(isSpare);
     }
 
     /**
      * As {@link #recover}, but unless damage is suspected, it leaves most of the reading until the replica runs. What then
      * turns out to be damaged is no worse than a file that rots under a running replica.
      */
-    TermIndex recoverQuickly() throws IOException {
+    TermIndex recoverQuickly(BooleanSupplier isSpare) throws IOException {
         boolean readsAll = suspect;
         Directories.create(directory);
         requireReadableDisk();
         mark.load();
+        if (mark.failedRead().isPresent()) {
+            requireSpare(mark.failedRead().get(), isSpare);
+        }
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
         DamagedFileException damage = snapshotDamage;
         snapshotDamage = null;
         if (damage != null && Files.exists(snapshotAt(label))) {
-            setAside(snapshotAt(label), RpcException.describe(damage));
+            setAside(snapshotAt(label), damage, isSpare);
         }
-        label = newestSoundSnapshot(readsAll);
+        label = newestSoundSnapshot(readsAll, isSpare);
         snapshotChecked = readsAll;
         deleteOtherSnapshots();
-        TermIndex last = recoverLog();
+        TermIndex last = recoverLog(isSpare);
         suspect = false;
         return last;
     }
 
     /** The part of a recovery that fits the log to the present snapshot, and finishes an erasure. */
-    TermIndex recoverLog() throws IOException {
+    TermIndex recoverLog(BooleanSupplier isSpare) throws IOException {
         boolean erasing = Files.exists(erasingMark());
-        TermIndex last = log.recover(label, suspect || erasing, this::setAside);
+        TermIndex last = log.recover(label, suspect || erasing, (file, why) -> setAside(file, why, isSpare));
         if (erasing) {
             log.trimThrough(label.index());
             unmarkErasing();
@@ -280,10 +288,21 @@ final class ReplicaFiles {
         }
     }
 
+    /** A file that fails to read may be sound, and a replica that has once stopped vouching can only be refilled. */
+    private void requireSpare(UnreadableFileException failure, BooleanSupplier isSpare) throws IOException {
+        if (mark.state() != IntactMark.State.ABSENT && !isSpare.getAsBoolean()) {
+            throw new IOException(
+                    "it keeps its files, since too few other copies can replace them, but " + failure.getMessage());
+        }
+    }
+
     /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
-    Path setAside(Path path, String why) throws IOException {
+    private Path setAside(Path path, IOException why, BooleanSupplier isSpare) throws IOException {
         requireReadableDisk();
-        LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, why);
+        if (why instanceof UnreadableFileException failure) {
+            requireSpare(failure, isSpare);
+        }
+        LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, RpcException.describe(why));
         mark.clear();
         Path aside = Directories.create(damaged()).resolve(path.getFileName());
         Directories.deleteTree(aside);
@@ -291,7 +310,7 @@ final class ReplicaFiles {
         return aside;
     }
 
-    private SnapshotLabel newestSoundSnapshot(boolean readsAll) throws IOException {
+    private SnapshotLabel newestSoundSnapshot(boolean readsAll, BooleanSupplier isSpare) throws IOException {
         for (Path snapshot : snapshots().reversed()) {
             try {
                 if (readsAll) {
@@ -299,7 +318,7 @@ final class ReplicaFiles {
                 }
                 return SnapshotLabel.readFrom(snapshot);
             } catch (DamagedFileException | NoSuchFileException e) {
-                setAside(snapshot, RpcException.describe(e));
+                setAside(snapshot, e, isSpare);
             }
         }
         return SnapshotLabel.NONE;

@@ -28,7 +28,11 @@ final class SnapshotIntake {
     /** Returns a snapshot that can be installed only while the replica is stopped. */
     Optional<Path> step(RatisRun run) throws IOException, InterruptedException {
         if (Files.exists(files.seed())) {
-            return ifAhead(files.seed(), run.standing().last().getIndex());
+            long lastIndex = run.standing().last().getIndex();
+            // One that fails to read may be sound, and stays until the replica has its state from elsewhere.
+            if (lastIndex >= SnapshotLabel.SEED.index() || !SnapshotLabel.failsToRead(files.seed())) {
+                return ifAhead(files.seed(), lastIndex);
+            }
         }
         if (fetcher.poll(coveredIndex(run))) {
             Optional<Path> copied = ifAhead(files.incoming(), coveredIndex(run));

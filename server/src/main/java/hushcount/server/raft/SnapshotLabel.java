@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DiskReads;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.DamagedFileException;
@@ -44,6 +45,10 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasur
         } catch (DamagedFileException | NoSuchFileException e) {
             return ReplicaStanding.NOTHING.getIndex();
         }
+    }
+
+    static boolean failsToRead(Path snapshot) throws IOException {
+        return DiskReads.failFor(snapshot.resolve(NAME));
     }
 
     long index() {

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -234,13 +235,14 @@ final class Supervisor {
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
+        BooleanSupplier isSpare = () -> SpareRule.isSpare(parts, view);
         // Nobody waits for a sole member's vote, and nobody could mend what it had begun to build on.
-        long lastIndex = (view.members().size() == 1 ? files.recover() : files.recoverQuickly()).getIndex();
+        long lastIndex = (view.members().size() == 1 ? files.recover(isSpare) : files.recoverQuickly(isSpare)).getIndex();
         // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
         if (SnapshotLabel.checkedIndex(files.seed()) > lastIndex) {
             install(files.seed());
             // Reading it through would take long. The machine checks what it reads, and may not need to.
-            files.recoverLog();
+            files.recoverLog(isSpare);
         }
         if (beginsAlone) {
             files.markIntact();
@@ -269,7 +271,7 @@ final class Supervisor {
 
     private void obey(Imposition order) throws IOException, InterruptedException {
         stopAndSaveFromMemory();
-        TermIndex last = files.recover();
+        TermIndex last = files.recover(order::mayLose);
         if (!order.mayLose()) {
             files.requireIntact();
         }

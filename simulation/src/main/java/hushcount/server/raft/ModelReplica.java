@@ -439,7 +439,7 @@ final class ModelReplica implements Replica {
     }
 
     private ModelLog recover() throws IOException {
-        files.recoverQuickly();
+        files.recoverQuickly(() -> false);
         ModelLog log = new ModelLog(new RecordFile(process, files), files.snapshotLabel());
         log.sync().join();
         return log;
