@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FailedReadsTest {
     private static final String KEPT = "the last copy is kept";
     private static final String KEEPS = "it keeps its files";
+    /** A load reads the first, and a recovery begins with the second. */
+    private static final String STATE = "numbers|\\.manifest";
 
     @TempDir
     Path root;
@@ -60,7 +62,7 @@ class FailedReadsTest {
             group.unload("c");
             var reads = new FailedReads(root);
             for (String node : group.members()) {
-                strike(reads, group, node, "\\.manifest");
+                strike(reads, group, node, STATE);
             }
             // Its next snapshot would be readable.
             group.node("a").machine().beforeWriting = () -> {
@@ -83,7 +85,7 @@ class FailedReadsTest {
         try (var group = filled()) {
             group.unload("c");
             group.stop("b");
-            strike(new FailedReads(root), group, "c", "\\.manifest");
+            strike(new FailedReads(root), group, "c", STATE);
             group.setStoresOnly("c", false);
             group.assertNothingLost();
         }
@@ -140,13 +142,14 @@ class FailedReadsTest {
         }
     }
 
-    /** Each has a snapshot, and entries after it. */
+    /** Each has a snapshot that its log cannot stand in for, and an entry after it. */
     private TestGroup filled() {
         var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll();
-        group.write(1, 2 * (int) TestGroup.TUNING.leastLogBytes());
-        group.members()
-                .forEach(node ->
-                        group.await("a snapshot", () -> group.status(node).snapshotIndex() > 0));
+        group.assertNothingLost();
+        for (String node : group.members()) {
+            group.node(node).replica().snapshotSoon();
+            group.await("a purged log", () -> group.files(node, "log_0-.*|log_inprogress_0").isEmpty());
+        }
         group.assertNothingLost();
         return group;
     }
