@@ -12,7 +12,6 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
 - By reading, one clock that is over 7 days ahead voids its node's founding permit.
 - By reading, `/readyz` gives 200 after 30 s although a counter copy still catches up from the ledgers' rows.
-- Seen once: another shard's archive, put under this shard's name, stayed, and `status --wait` succeeded. `Match.of` takes the shard from the file, so the scrubber accepts it.
 - Seen once: a snapshot ran out of disk and restarted its copy, which is probably also the untraced write of [H42](bugs/H42.md). `Snapshotter.mayFit` goes by the last snapshot's size, and a requested snapshot skips it, so the restarts may repeat.
 - By reading, a new node with room beyond its reserve, but for less than one archive, keeps its counter moves waiting for 10 minutes, and `status` names no disk.
 - Not run by the last tester of the core: over 12 nodes, cells, full memory, overload, counters in scratch files, sync errors that pass, a steady clock that freezes, a rollback of all disks.

@@ -6,12 +6,19 @@
 
 **Cause.** Since [H14](H14.md), a recovery takes a file that fails two reads for damaged. It cannot know whether another copy is left.
 
-**Fix, in part.** If a replica's `intact` mark and its vote both fail to read, the fault is the disk's: the recovery changes nothing, and is tried again.
-A snapshot that failed to read while loading is read once more by the recovery, where it was set aside unseen.
+**First fix, in part.** If a replica's `intact` mark and its vote both fail to read, the fault is the disk's: the recovery changes nothing, and is tried again.
+That left reads that fail only for the log or the snapshot. On three real nodes whose logs failed to read at a start, the cluster stopped for good.
 
-**What is left.** Reads that fail only for other files, as when the page cache holds those two. If that strikes most copies as they start, the group stops. The sound files stay in `damaged`,
-but nothing takes them back. Doing so changes what a replica vouches for, and was not tried.
+**Fix.** A recovery that meets an unreadable file asks the others, and sets it aside only if they can replace the copy (`SpareRule`). Otherwise it changes nothing, and is tried again.
+A replica asks only while it answers nobody, so two cannot each count on the other. Nothing is ever taken back, so no replica vouches for an older state.
 
-**Cost.** A replica whose mark and vote are both unreadable for good stays down until its folder is emptied.
+**The same mistake elsewhere.** An unreadable `intact` mark made the folder a copy until the next start. A split's first state was deleted if its label failed to read.
 
-**Tests.** `FailedReadsTest`, whose second test shows what is left. On three real nodes the same fault now sets nothing aside, and the cluster comes back by itself.
+**Rejected.** Taking files back from `damaged`: the replica may have acknowledged entries meanwhile, which would have to be merged in.
+
+**Cost.** Two replicas of three that meet a lasting bad sector at the same moment wait for the operator, even if their nodes kept running. So does one beside a replica whose disk fails writes.
+A replica whose mark and vote are both unreadable for good stays down until its folder is emptied.
+
+**Seen.** On three real nodes, reads of the logs, and then of the snapshots, failed at a start and came back 4 s apart. All 4,000 events were published both times. Both scripts of H14 still pass on Btrfs.
+
+**Tests.** `FailedReadsTest`.
