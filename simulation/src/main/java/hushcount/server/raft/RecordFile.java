@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DamagedFileException;
 import hushcount.env.Environment;
 import hushcount.server.store.Directories;
 import hushcount.wire.ByteReader;
@@ -47,7 +48,7 @@ final class RecordFile {
                 break;
             }
             if (!soundLength || Crc.of(in.array(), in.position(), length) != checksum) {
-                replica.setAside(path, "a record fails its checksum");
+                replica.setAside(path, new DamagedFileException(path, "a record fails its checksum"), () -> false);
                 break;
             }
             records.add(new ByteReader(in.readRaw(length)));
