@@ -109,7 +109,7 @@ public record ClusterDirectory(Path root) {
     /** Once copies of the folders have begun, the originals that are still here must not begin again. */
     public void spendPermits() throws IOException {
         for (NodeDirectory node : nodes()) {
-            new FoundingPermit(node, Instant.now()).spend();
+            new FoundingPermit(node).spend();
         }
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.env.Clock;
+import java.time.Instant;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Genesis;
@@ -16,10 +18,12 @@ import java.security.PublicKey;
  *   <li>{@link Hold#UNBEGUN} then ends with {@code begin} or {@code abandon-day}.
  * </ol>
  */
-public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authority) {
+public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authority, Clock machine) {
+    /** @param nowMillis the time that most of the nodes' clocks have reached, or that of the test clock */
     ControllerState create(long nowMillis) {
         ControllerState created = Calendar.create(genesis, nowMillis);
-        return permit.isValid() ? created : inDoubt(created);
+        Instant realNow = Instant.ofEpochMilli(genesis.onTestClock() ? machine.currentTimeMillis() : nowMillis);
+        return permit.isValidAt(realNow) ? created : inDoubt(created);
     }
 
     static ControllerState inDoubt(ControllerState created) {

@@ -34,12 +34,12 @@ public final class FoundingPermit {
 
     private final Path folder;
     private final Path file;
-    private volatile boolean valid;
+    private volatile Instant expiry;
 
-    public FoundingPermit(NodeDirectory directory, Instant now) throws IOException {
+    public FoundingPermit(NodeDirectory directory) throws IOException {
         folder = directory.root();
         file = directory.foundingPermit();
-        valid = Files.exists(file) && holdsAt(now);
+        expiry = Files.exists(file) ? readExpiry() : Instant.MIN;
     }
 
     public static void issue(NodeDirectory directory) throws IOException {
@@ -52,12 +52,12 @@ public final class FoundingPermit {
         AtomicFile.write(directory.foundingPermit(), FORMAT, Json.write(new Content(null, null)));
     }
 
-    boolean isValid() {
-        return valid;
+    boolean isValidAt(Instant now) {
+        return now.isBefore(expiry);
     }
 
     public void spend() throws IOException {
-        valid = false;
+        expiry = Instant.MIN;
         if (Files.exists(file)) {
             // Emptied first, since a copy made of hard links has the same identity.
             Directories.sync(Files.write(file, new byte[0]));
@@ -65,16 +65,18 @@ public final class FoundingPermit {
         }
     }
 
-    private boolean holdsAt(Instant now) throws IOException {
+    private Instant readExpiry() throws IOException {
         try {
             Content content = Json.read(AtomicFile.read(file, FORMAT), Content.class);
             FileIdentity named = content.identity();
-            return named == null
-                    || (named.equals(FileIdentity.of(file))
-                            && FileIdentity.of(folder).equals(content.folder())
-                            && named.birth().isAfter(now.minus(LIFE)));
+            if (named == null) {
+                return Instant.MAX;
+            }
+            return named.equals(FileIdentity.of(file)) && FileIdentity.of(folder).equals(content.folder())
+                    ? named.birth().plus(LIFE)
+                    : Instant.MIN;
         } catch (DamagedFileException e) {
-            return false;
+            return Instant.MIN;
         }
     }
 }

@@ -89,7 +89,7 @@ public final class Services implements AutoCloseable {
         Path data = directory.data();
         self = config.self().id();
         DataFolder.claim(data, genesis.clusterId(), self);
-        permit = new FoundingPermit(directory, Instant.ofEpochMilli(env.currentTimeMillis()));
+        permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
@@ -121,7 +121,7 @@ public final class Services implements AutoCloseable {
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
                     env,
-                    new Founding(genesis, permit, authority),
+                    new Founding(genesis, permit, authority, env),
                     peers,
                     raft,
                     new ControllerCopies(directory, link::current),

@@ -299,7 +299,7 @@ class ControllerLeaderTest implements Peers {
         leadership = new ControllerLeader(
                 Environment.SYSTEM,
                 new ControllerLeader.Office(
-                        new Founding(genesis, null, null),
+                        new Founding(genesis, null, null, null),
                         this,
                         replica,
                         replica.machine,

@@ -58,7 +58,7 @@ class ControllerServiceTest {
         StagedReplica replica = new StagedReplica();
         try (var _ = new ControllerService(
                 Environment.SYSTEM,
-                new Founding(config.genesis(), null, null),
+                new Founding(config.genesis(), null, null, null),
                 peers,
                 new Host(replica),
                 new ControllerCopies(new NodeDirectory(directory), () -> null),

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Clock;
+import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Genesis;
@@ -71,8 +73,18 @@ class FoundingTest {
 
     @Test
     void anOriginalThatLayUnusedForOverAWeekWaits() throws IOException {
-        assertThat(new FoundingPermit(original, Instant.now().plus(Duration.ofDays(8))).isValid())
+        assertThat(from(original, genesis, clockAt(weekLater())).create(NOW).progress().halted())
+                .isTrue();
+    }
+
+    @Test
+    void thePermitsAgeGoesByMostClocksAndNotByTheFounders() throws IOException {
+        Genesis real = Genesis.create(genesis.nodes(), Settings.DEFAULT, genesis.tokens(), null);
+        long today = System.currentTimeMillis();
+        assertThat(from(original, real, clockAt(weekLater())).create(today).progress().halted())
                 .isFalse();
+        assertThat(from(original, real, clockAt(today)).create(weekLater()).progress().halted())
+                .isTrue();
     }
 
     @Test
@@ -136,6 +148,28 @@ class FoundingTest {
     }
 
     private Founding from(NodeDirectory folder) throws IOException {
-        return new Founding(genesis, new FoundingPermit(folder, Instant.now()), authority.getPublic());
+        return from(folder, genesis, Environment.SYSTEM);
+    }
+
+    private Founding from(NodeDirectory folder, Genesis of, Clock machine) throws IOException {
+        return new Founding(of, new FoundingPermit(folder), authority.getPublic(), machine);
+    }
+
+    private static long weekLater() {
+        return Instant.now().plus(Duration.ofDays(8)).toEpochMilli();
+    }
+
+    private static Clock clockAt(long millis) {
+        return new Clock() {
+            @Override
+            public long nanoTime() {
+                return 0;
+            }
+
+            @Override
+            public long currentTimeMillis() {
+                return millis;
+            }
+        };
     }
 }
