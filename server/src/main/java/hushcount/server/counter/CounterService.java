@@ -113,6 +113,16 @@ public final class CounterService implements AutoCloseable {
         return copies.pages().hasRoom();
     }
 
+    /** Changes while a copy counts the rows of minutes that are published already. */
+    public long catchUpSteps() {
+        return copies.all().stream().mapToLong(ShardCopy::catchUpSteps).sum();
+    }
+
+    /** Whether a copy reads its files. */
+    public boolean isLoading() {
+        return copies.all().stream().anyMatch(ShardCopy::isLoading);
+    }
+
     public Backups backups() {
         return backups;
     }

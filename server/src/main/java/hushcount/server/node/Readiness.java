@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /**
  * Whether a rolling restart may go on to the next node. A restarted replica needs its peers to get past the gate, and an
  * emptied disk needs them for its data, so stopping one too soon would stall a shard or lose days. If what it lacks is not to be
- * had, the node must still serve reads, so it also counts as ready once it has fetched and loaded nothing for a while. One that has
+ * had, the node must still serve reads, so it also counts as ready once it has fetched, loaded and recounted nothing for a while. One that has
  * lost the controller for so long that it lets no token in is not ready.
  */
 public final class Readiness implements BooleanSupplier {
@@ -23,26 +23,27 @@ public final class Readiness implements BooleanSupplier {
     private final ClusterView views;
     private final BooleanSupplier controllerReady;
     private final Supplier<NodeReport> reports;
-    private final LongSupplier fetchedBytes;
+    private final LongSupplier progress;
     private final BooleanSupplier loading;
-    private long seenFetchedBytes = -1;
+    private long seenProgress = -1;
     private long idleSinceNanos;
     private boolean ready;
 
+    /** @param progress changes while the node fetches or recounts what it lacks */
     Readiness(
             Clock clock,
             String self,
             ClusterView views,
             BooleanSupplier controllerReady,
             Supplier<NodeReport> reports,
-            LongSupplier fetchedBytes,
+            LongSupplier progress,
             BooleanSupplier loading) {
         this.clock = clock;
         this.self = self;
         this.views = views;
         this.controllerReady = controllerReady;
         this.reports = reports;
-        this.fetchedBytes = fetchedBytes;
+        this.progress = progress;
         this.loading = loading;
     }
 
@@ -59,9 +60,9 @@ public final class Readiness implements BooleanSupplier {
     }
 
     private boolean hasWaitedIdly() {
-        long fetched = fetchedBytes.getAsLong();
-        if (fetched != seenFetchedBytes || loading.getAsBoolean()) {
-            seenFetchedBytes = fetched;
+        long reached = progress.getAsLong();
+        if (reached != seenProgress || loading.getAsBoolean()) {
+            seenProgress = reached;
             idleSinceNanos = clock.nanoTime();
         }
         return clock.nanoTime() - idleSinceNanos > LONGEST_IDLE_WAIT.toNanos();

@@ -149,8 +149,8 @@ public final class Services implements AutoCloseable {
                     link,
                     controller::ready,
                     () -> report(List.of()),
-                    copier::fetchedBytes,
-                    ledger::isLoading);
+                    () -> copier.fetchedBytes() + counter.catchUpSteps(),
+                    () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
             backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
         } catch (IOException | RuntimeException e) {

@@ -70,6 +70,25 @@ class RecoveryTest {
     }
 
     @Test
+    void aCopyShowsItsProgressOnlyWhileItRecountsPublishedMinutes() {
+        cluster.awaitWhole();
+        cluster.stop("n1");
+        cluster.playThrough(EVENING);
+        cluster.start("n1");
+        cluster.awaitWhole();
+        long steps = cluster.service("n1").catchUpSteps();
+        assertThat(steps).isPositive();
+        assertThat(cluster.service("n1").isLoading()).isFalse();
+
+        cluster.play(40);
+        cluster.ledgers.seal(EVENING + 1, 0);
+        await(
+                "the next minute is counted",
+                () -> cluster.service("n1").report().stream().allMatch(copy -> !copy.digests().isEmpty()));
+        assertThat(cluster.service("n1").catchUpSteps()).isEqualTo(steps);
+    }
+
+    @Test
     void anEmptyDiskAndAnOldDiskAreRebuiltFromAPeer() throws IOException {
         cluster.awaitWhole();
         cluster.stop("n2");

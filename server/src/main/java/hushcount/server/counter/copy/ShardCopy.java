@@ -48,6 +48,7 @@ public final class ShardCopy {
     private final Faults faults = new Faults();
     private @Nullable Remedy ordered = Remedy.RELOAD;
     private @Nullable Start start;
+    private long catchUpSteps;
     private @Nullable LiveDay counting;
     private Origin origin = NO_ORIGIN;
     private long rescue;
@@ -83,8 +84,22 @@ public final class ShardCopy {
     public synchronized void accept(View view, List<DayTally.Answer> answers) {
         LiveDay day = counting;
         if (ordered == null && day != null) {
+            boolean advances = answers.stream().anyMatch(answer -> !answer.deltas().next().equals(answer.from()));
+            if (advances && faults.trouble() == null && closedMinute() < view.progress().nextMinute() - 1) {
+                catchUpSteps++;
+            }
             guarded(view, () -> day.change(tally -> tally.accept(answers)));
         }
+    }
+
+    /** Rises while it counts the rows of minutes that are published already. */
+    public synchronized long catchUpSteps() {
+        return catchUpSteps;
+    }
+
+    /** Whether it reads its files, and has met no trouble. */
+    public synchronized boolean isLoading() {
+        return ordered != null && faults.trouble() == null;
     }
 
     public synchronized void accept(View view, Cursor from, DeadEnd end) {
