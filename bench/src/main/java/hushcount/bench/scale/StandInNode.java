@@ -143,6 +143,7 @@ final class StandInNode implements AutoCloseable {
                 0,
                 false,
                 false,
+                false,
                 null);
     }
 

@@ -85,6 +85,7 @@ public record NodeReport(
      * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
      * @param holdsRemnants it has a damaged file of such a day, whose sound parts are still read
      * @param holdsUnknownDay it has a closed day of which the view has no release, as after a lost controller
+     * @param lacksDisk the disk has no room for a file that it needs from another copy
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record CounterCopy(
@@ -99,6 +100,7 @@ public record NodeReport(
             long lackedDays,
             boolean holdsRemnants,
             boolean holdsUnknownDay,
+            boolean lacksDisk,
             @Nullable String trouble) {
         public static final int MOST_DIGESTS = 120;
 

@@ -306,7 +306,11 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     node
                             + ": its disk has completed no write for a minute, so its copies go to other nodes; replace the disk");
         }
-        if (nodeReports.isSlowNewcomer(node)) {
+        if (nodeReports.lacksDiskForCounts(node)) {
+            problems.add(node + ": its disk lacks the room for the counts that it must copy; free some");
+        } else if (nodeReports.isPassedOverForDisk(node)) {
+            problems.add(node + ": its disk lacked the room for a copy, so moves pass it over for a while; free some");
+        } else if (nodeReports.isSlowNewcomer(node)) {
             problems.add(
                     node + " has not finished taking a copy in time, so moves pass it over for a while; see its log");
         }

@@ -138,12 +138,21 @@ final class NodeReports {
     }
 
     void watchMoves(Topology topology) {
-        slowNewcomers.watch(topology, this::isLed, nowMillis);
+        slowNewcomers.watch(topology, this::isLed, this::lacksDiskForCounts, nowMillis);
     }
 
     /** Whether a node has lately failed to finish a move. */
     boolean isSlowNewcomer(String node) {
         return slowNewcomers.includes(node, nowMillis);
+    }
+
+    /** Whether that was for lack of room on its disk. */
+    boolean isPassedOverForDisk(String node) {
+        return slowNewcomers.includesForDisk(node, nowMillis);
+    }
+
+    boolean lacksDiskForCounts(String node) {
+        return report(node).stream().flatMap(report -> report.counters().stream()).anyMatch(CounterCopy::lacksDisk);
     }
 
     /** Whether a shard's leader has left a member out of the group, which therefore gets no entries. */

@@ -17,13 +17,16 @@ final class SlowNewcomers {
 
     private record Arrival(String shard, String node) {}
 
-    private record Ban(long untilMillis, long nextPatienceMillis) {}
+    private record Ban(long untilMillis, long nextPatienceMillis, boolean forDisk) {}
 
     private final Map<String, Ban> bans = new HashMap<>();
     private Map<Arrival, Long> since = Map.of();
 
-    /** @param isLed a ledger without a leader can send nothing, which is not its newcomer's fault */
-    void watch(Topology topology, Predicate<LedgerShard> isLed, long nowMillis) {
+    /**
+     * @param isLed a ledger without a leader can send nothing, which is not its newcomer's fault
+     * @param lacksDisk a node that says so is not waited for
+     */
+    void watch(Topology topology, Predicate<LedgerShard> isLed, Predicate<String> lacksDisk, long nowMillis) {
         Map<String, Placement> placements = new HashMap<>();
         placements.put("controller", topology.roster().controller());
         topology.ledgers().stream()
@@ -37,7 +40,7 @@ final class SlowNewcomers {
                 .map(node -> new Arrival(shard, node))
                 .forEach(arrival -> present.put(arrival, since.getOrDefault(arrival, nowMillis))));
         since = present;
-        since.forEach((arrival, sinceMillis) -> banIfOverdue(arrival.node(), sinceMillis, nowMillis));
+        since.forEach((arrival, sinceMillis) -> banIfOverdue(arrival.node(), lacksDisk.test(arrival.node()), sinceMillis, nowMillis));
     }
 
     boolean includes(String node, long nowMillis) {
@@ -45,11 +48,16 @@ final class SlowNewcomers {
         return ban != null && nowMillis < ban.untilMillis();
     }
 
-    private void banIfOverdue(String node, long sinceMillis, long nowMillis) {
+    boolean includesForDisk(String node, long nowMillis) {
+        Ban ban = bans.get(node);
+        return ban != null && ban.forDisk() && includes(node, nowMillis);
+    }
+
+    private void banIfOverdue(String node, boolean lacksDisk, long sinceMillis, long nowMillis) {
         Ban last = bans.get(node);
         long patience = last == null ? FIRST_PATIENCE_MILLIS : last.nextPatienceMillis();
-        if (nowMillis - sinceMillis > patience && !includes(node, nowMillis)) {
-            bans.put(node, new Ban(nowMillis + patience, 2 * patience));
+        if ((lacksDisk || nowMillis - sinceMillis > patience) && !includes(node, nowMillis)) {
+            bans.put(node, new Ban(nowMillis + patience, 2 * patience, lacksDisk));
         }
     }
 }

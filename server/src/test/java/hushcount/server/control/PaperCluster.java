@@ -69,6 +69,7 @@ final class PaperCluster {
 
     /** Nodes that are up, but finish no move. */
     final Set<String> neverArriving = new HashSet<>();
+    final Set<String> lackingDisk = new HashSet<>();
 
     final Set<String> crowded = new HashSet<>();
     final Set<String> withoutSharedFiles = new HashSet<>();
@@ -280,6 +281,7 @@ final class PaperCluster {
                 lacking.contains(shard) ? 1 : 0,
                 lacking.contains(shard) && withRemnants.contains(node),
                 withUnknownDay.contains(node),
+                lackingDisk.contains(node),
                 null);
     }
 

@@ -37,6 +37,17 @@ class SlowNewcomersTest {
     }
 
     @Test
+    void oneWithoutRoomForAnArchiveIsNotWaitedFor() {
+        pass(30);
+        assertThat(cluster.state.topology().counters()).anyMatch(placement -> placement.heldBy("n4"));
+        cluster.lackingDisk.add("n4");
+        pass(10);
+        assertThat(cluster.placements()).noneMatch(placement -> placement.heldBy("n4"));
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .anyMatch(problem -> problem.startsWith("n4: its disk lacked the room"));
+    }
+
+    @Test
     void aDeadNodesCopiesWaitForItOnlyUntilThereIsAnother() {
         cluster.down.add("n1");
         cluster.waitUntilGone();

@@ -313,6 +313,7 @@ class RecoveryTest {
         List.of("n1", "n2", "n3").forEach(cluster::start);
 
         await("the archive is replaced", () -> differ(archive, damaged));
+        await("the disk is reported", () -> troubles("n1").contains("lacksDisk=true"));
         assertThat(missing).doesNotExist();
         try (InputStream backup = cluster.service("n1").backups().export(cluster.current(), DAY, 1)) {
             assertThat(backup).isNotEmpty();

@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import java.util.function.LongPredicate;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
@@ -83,7 +84,8 @@ public final class PeerFiles {
         boolean isMember =
                 view.topology().counters().get(store.shard()).members().contains(peers.self());
         fetch(
-                others(store, view),
+                store,
+                view,
                 name(store.shard(), NEWEST, pastMinute),
                 store.directory.scratch(NEWEST),
                 isMember ? ANY_SIZE : 0,
@@ -121,7 +123,8 @@ public final class PeerFiles {
 
     void repair(ShardStore store, View view, int day) throws IOException {
         fetch(
-                others(store, view),
+                store,
+                view,
                 name(store.shard(), ARCHIVE, day),
                 store.directory.scratch("repair"),
                 bytesOf(store, day),
@@ -133,7 +136,8 @@ public final class PeerFiles {
 
     /** For a file that is soon deleted again. */
     void fetchArchive(List<String> nodes, int shard, int day, Path scratch, Use use) throws IOException {
-        fetch(nodes, name(shard, ARCHIVE, day), scratch, ANY_SIZE, use);
+        String name = name(shard, ARCHIVE, day);
+        withAnyOffer(nodes, name, node -> copy(node, KIND, name, scratch, ANY_SIZE, use));
     }
 
     /** False too if the node does not answer. */
@@ -162,8 +166,12 @@ public final class PeerFiles {
 
     /** Fails if the disk cannot spare the room; see {@link DiskGuard#claim}. */
     void copy(String node, String kind, String name, Path scratch, long replacedBytes, Use use) throws IOException {
+        copy(node, kind, name, scratch, bytes -> disk.claim(scratch, bytes, replacedBytes), use);
+    }
+
+    private void copy(String node, String kind, String name, Path scratch, LongPredicate claim, Use use) throws IOException {
         try {
-            copier.fetch(node, kind, name, scratch, bytes -> disk.claim(scratch, bytes, replacedBytes));
+            copier.fetch(node, kind, name, scratch, claim);
             use.arrived(Directories.list(scratch).getFirst());
         } finally {
             disk.release(scratch);
@@ -177,8 +185,13 @@ public final class PeerFiles {
                 .toList();
     }
 
-    private void fetch(List<String> nodes, String name, Path scratch, long replacedBytes, Use use) throws IOException {
-        withAnyOffer(nodes, name, node -> copy(node, KIND, name, scratch, replacedBytes, use));
+    private void fetch(ShardStore store, View view, String name, Path scratch, long replacedBytes, Use use) throws IOException {
+        LongPredicate claim = bytes -> {
+            boolean fits = disk.claim(scratch, bytes, replacedBytes);
+            store.noteOffer(fits);
+            return fits;
+        };
+        withAnyOffer(others(store, view), name, node -> copy(node, KIND, name, scratch, claim, use));
     }
 
     private void withAnyOffer(List<String> nodes, String name, Errand errand) throws IOException {

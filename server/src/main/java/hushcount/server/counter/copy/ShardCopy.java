@@ -189,6 +189,7 @@ public final class ShardCopy {
                 missing.stream().anyMatch(store::isDamaged),
                 store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
                         .anyMatch(day -> view.newestOf(day).isEmpty()),
+                store.lacksDisk() && !(current && missing.isEmpty()),
                 trouble == null ? store.saveFailure() : trouble);
     }
 

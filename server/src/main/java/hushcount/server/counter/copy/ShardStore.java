@@ -58,6 +58,7 @@ public final class ShardStore implements AutoCloseable {
 
     private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String saveFailure;
+    private volatile boolean lacksDisk;
     private volatile boolean closed;
 
     private record End(int minute, long digest) {}
@@ -203,6 +204,15 @@ public final class ShardStore implements AutoCloseable {
     @Nullable
     String saveFailure() {
         return saveFailure;
+    }
+
+    /** Whether the last file that a peer offered did not fit. */
+    boolean lacksDisk() {
+        return lacksDisk;
+    }
+
+    void noteOffer(boolean fits) {
+        lacksDisk = !fits;
     }
 
     /** The closed days that have a release, of which this copy has nothing sound. Newest first. */
