@@ -71,7 +71,7 @@ final class StartAnnouncer {
             return;
         }
         if (latest.run() != run) {
-            losses.noteForgottenStart(latest.number());
+            losses.noteOtherStart(latest.number(), latest.run());
             entered.clear();
         } else if (latest.number() == losses.starts()) {
             entered.add(node);

@@ -73,11 +73,12 @@ final class VerdictTotals implements AutoCloseable {
         newDisk = !Files.exists(directory);
         this.directory = Directories.create(directory);
         losses = new VerdictLosses(directory.resolve("losses"), self);
-        losses.noteStart(startsInMark());
+        long run = env.random().nextLong();
+        losses.noteStart(startsInMark(), run);
         if (newDisk && Files.exists(startMark)) {
             losses.noteNewDisk();
         }
-        announcer = new StartAnnouncer(peers, files, losses, env.random().nextLong());
+        announcer = new StartAnnouncer(peers, files, losses, run);
         StartRegister register = new StartRegister(directory.resolve("starts"));
         views.onChange(() -> firstView.compareAndSet(null, views.current()));
         save(false);
@@ -118,9 +119,10 @@ final class VerdictTotals implements AutoCloseable {
                 .thenComposeAsync(_ -> announce(), files)
                 .thenApplyAsync(
                         _ -> {
+                            observe();
                             VerdictsBySource tally = saved(day).plus(unsaved.getOrDefault(day, VerdictsBySource.EMPTY));
                             List<String> lost = new ArrayList<>(losses.of(day));
-                            if (!announcer.isChecked()) {
+                            if (!losses.isChecked()) {
                                 lost.add(self
                                         + " has just started, and has not heard yet whether its folder is an old one.");
                             }
@@ -149,6 +151,11 @@ final class VerdictTotals implements AutoCloseable {
         losses.observe(
                 today(view),
                 view.topology().roster().nodes().stream().map(NodeAddress::id).toList());
+        losses.noteLostThrough(view.progress().lostThroughMinute());
+        // Only the operator can say whether copied folders were moved or put back.
+        if (announcer.isChecked() && !view.progress().copied()) {
+            losses.noteChecked();
+        }
         return view;
     }
 

@@ -2,6 +2,8 @@ package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.env.Environment;
 import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
@@ -106,6 +108,51 @@ class VerdictTotalsTest extends StagedViews {
     }
 
     @Test
+    void anOldFolderCannotCatchUpWithTheCountWhileNoPeerAnswers() throws IOException {
+        List<Path> files = List.of(folder.resolve("n2/started"), folder.resolve("n2/ingest/losses"));
+        try (VerdictTotals _ = start()) {
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+            List<byte[]> old = List.of(Files.readAllBytes(files.get(0)), Files.readAllBytes(files.get(1)));
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+            Files.write(files.get(0), old.get(0));
+            Files.write(files.get(1), old.get(1));
+            RpcHandler peer = registrars.remove("n1");
+            setRealTime(RealTime.at(Minutes.startMillis(Minutes.firstOf(TODAY + 1))));
+            lossesAfterAStartOfN2();
+            lossesAfterAStartOfN2();
+
+            registrars.put("n1", peer);
+            assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("old copy");
+        }
+    }
+
+    @Test
+    void aStartWhoseAnswerWasLostIsNoLoss() throws IOException {
+        try (VerdictTotals _ = start()) {
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+            RpcHandler peer = registrars.get("n1");
+            registrars.put("n1", request -> peer.handle(request).thenCompose(_ -> CompletableFuture.failedFuture(new IOException("cut"))));
+            assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("not heard yet");
+
+            registrars.put("n1", peer);
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesOfAllFoldersAreALossUnlessTheyWereMoved(boolean moved) throws IOException {
+        assertThat(lossesAfterAStart()).isEmpty();
+        Progress before = current().progress();
+        show(before.with(Progress.Hold.COPIED));
+        assertThat(lossesAfterAStart()).singleElement().asString().contains("not heard yet");
+
+        show(moved ? before : new Progress(null, 1441, 1440, 0, 1440));
+        assertThat(lossesAfterAStart()).hasSize(moved ? 0 : 1).allMatch(loss -> loss.contains("put back"));
+    }
+
+    /** As from an image of the whole disk, which does not halt the cluster. */
+    @Test
     @KnownBug(ids = "A54", shownBy = "the losses of totals that shrank")
     void aWholeFolderThatWasPutBackIsALossInAClusterOfOne() throws IOException {
         start().close();
@@ -133,6 +180,16 @@ class VerdictTotalsTest extends StagedViews {
         try (VerdictTotals totals = start()) {
             assertThat(totals.of(TODAY).join().losses()).containsExactly("n1 found its totals deleted.");
             assertThat(totals.of(TODAY - 1).join().losses()).isEmpty();
+        }
+    }
+
+    private void show(Progress progress) {
+        show(new View(current().version() + 1, current().topology(), current().schedule(), progress));
+    }
+
+    private List<String> lossesAfterAStart() throws IOException {
+        try (VerdictTotals totals = start()) {
+            return totals.of(TODAY).join().losses();
         }
     }
 
