@@ -297,7 +297,7 @@ final class ReplicaFiles {
     }
 
     /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
-    private Path setAside(Path path, IOException why, BooleanSupplier isSpare) throws IOException {
+    Path setAside(Path path, IOException why, BooleanSupplier isSpare) throws IOException {
         requireReadableDisk();
         if (why instanceof UnreadableFileException failure) {
             requireSpare(failure, isSpare);
