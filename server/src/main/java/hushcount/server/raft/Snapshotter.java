@@ -1,5 +1,9 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DiskGuard;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import hushcount.env.Urgency;
 import hushcount.server.store.Directories;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -16,7 +20,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Keeps one replica's log short. Only the supervising thread calls {@link #step}. */
 final class Snapshotter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
+    private static final long LEAST_GAIN_BYTES = 1 << 20;
+
     private record Purge(long index, long dueNanos) {}
+
+    /** The room in which a snapshot did not fit. */
+    private record Shortage(long usableBytes, long atNanos) {}
 
     private final ReplicaFiles files;
     private final Tuning tuning;
@@ -34,6 +44,7 @@ final class Snapshotter {
     private volatile long measuredNanos;
     private volatile long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
+    private @Nullable Shortage shortage;
     private final List<Purge> purges = new ArrayList<>();
 
     /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
@@ -108,6 +119,7 @@ final class Snapshotter {
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
         if ((requested || isDue(logWeight, limit.snapshotBytes()))
+                && !awaitsRoom()
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
             // Applying waits for a snapshot that falls far behind it.
@@ -155,9 +167,20 @@ final class Snapshotter {
         return segmentMustClose || erasureIndex != Long.MAX_VALUE;
     }
 
-    /** One that cannot fit would fill the disk under every group, and restart this one. Small files are mostly links. */
+    /** One that cannot fit would fill the disk under every group. Small files are mostly links. */
     private boolean mayFit() {
-        return files.directory().toFile().getUsableSpace() > largestFileBytes * 3 / 2;
+        return usableBytes() > largestFileBytes * 3 / 2;
+    }
+
+    /** The state may shrink too, so a snapshot that did not fit is also tried again after a long while. */
+    private boolean awaitsRoom() {
+        return shortage != null
+                && usableBytes() <= shortage.usableBytes() + Math.max(shortage.usableBytes() / 8, LEAST_GAIN_BYTES)
+                && System.nanoTime() - shortage.atNanos() < tuning.waitForRoom().toNanos();
+    }
+
+    private long usableBytes() {
+        return files.directory().toFile().getUsableSpace();
     }
 
     private void purgeWhatIsDue(EntryLog log) throws IOException {
@@ -185,11 +208,17 @@ final class Snapshotter {
         try {
             write(driver, routine);
         } catch (IOException | RuntimeException e) {
-            // The replica starts again, and on a nearly full disk should serve for a while before the next try.
             requested = true;
-            notBeforeNanos =
-                    System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
-            throw e;
+            if (!DiskGuard.ranOutOfRoom(e)) {
+                // The replica starts again, and should serve for a while before the next try.
+                notBeforeNanos =
+                        System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
+                throw e;
+            }
+            Directories.deleteTree(files.draft());
+            LOGGER.warn("The disk has no room for a snapshot in {}, which waits until it has more", files.directory());
+            shortage = new Shortage(usableBytes(), System.nanoTime());
+            notBeforeNanos = System.nanoTime() + tuning.patience().toNanos();
         }
     }
 
@@ -215,6 +244,7 @@ final class Snapshotter {
             erasureRequested.compareAndSet(false, erases);
             throw e;
         }
+        shortage = null;
         written.inc();
         measureSnapshot();
         purgeAfter(routine && !erases ? tuning.catchUpWindow() : Duration.ZERO);

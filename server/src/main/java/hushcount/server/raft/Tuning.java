@@ -49,6 +49,11 @@ record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWind
         return longSilence().multipliedBy(3);
     }
 
+    /** How long a snapshot that did not fit waits, unless the disk gains room. */
+    Duration waitForRoom() {
+        return longMending().multipliedBy(15);
+    }
+
     /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
     Duration purgeDelay() {
         return electionTimeout.multipliedBy(3);

@@ -36,6 +36,12 @@ public final class DiskGuard {
         return new DiskGuard(() -> Long.MAX_VALUE, 0);
     }
 
+    /** Whether a write failed on a full disk. Java tells that only by the system's words. */
+    public static boolean ranOutOfRoom(Exception failure) {
+        return failure instanceof IOException
+                && String.valueOf(failure.getMessage()).contains("No space left on device");
+    }
+
     /** A disk that does not answer has no room. */
     private static long usableBytes(FileStore disk) {
         try {
