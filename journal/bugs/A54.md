@@ -11,9 +11,16 @@ Until half of them have answered, `losses` says that the node has not heard yet.
 
 **Rejected.** A file's identity would call every moved folder a loss, and miss a disk image. Placements do not show a node whose shards have moved off since.
 
-**What is left.** Nobody is left to tell if the controller's other nodes went back too, or in a cluster of one. An old folder that is started and stopped cleanly before any peer has answered
-can catch up with the count. The two cases with peers are by reading; `aWholeFolderThatWasPutBackIsALossInAClusterOfOne` shows the cluster of one, and is marked `@KnownBug`.
+**Second fix.** That left two cases.
 
-**Cost.** At each start, up to three small calls, each with a synced write. A new file, `ingest/starts`, and an optional field in `ingest/losses`.
+- An old folder that was started and stopped cleanly before any peer answered caught up with the count. Such runs now share one number, until one of them is checked.
+- Nobody was left to tell in a cluster of one, or if the controller's other nodes went back too. But copies halt the cluster, and the operator says which they are. A start stays unchecked until then.
+  `declare-moved` names no loss, and `abandon-day` names one. On a real cluster of one, 3,300 events became 300: before with no loss named, now with one, and a move named none.
+
+**What is left.** Images of whole disks, in a cluster of one or for all the controller's nodes, that do not halt the cluster, and `declare-moved` on an old copy. No fix is possible: every byte and every file's
+identity is what a node that merely stayed down would find, as in [L16](L16.md). `aWholeFolderThatWasPutBackIsALossInAClusterOfOne` shows it, and is marked `@KnownBug`.
+
+**Cost.** At each start, up to three small calls, each with a synced write. A new file, `ingest/starts`, and optional fields in `ingest/losses`.
+A node that was down while the controller lost its history names a possible loss, even if its own folder is whole.
 
 **Tests.** `VerdictTotalsTest`.

@@ -6,8 +6,8 @@
 
 **Fix.** That wait starts again while a ledger copy loads whose shard has a leader. Without a leader a load is not sure to end, and the node must still serve reads.
 
-**What is left.** A counter copy that takes over 30 s to catch up from the ledgers' rows.
+It also starts again while a counter copy reads its files, or gets rows of a minute that is already published. Neither counts once the copy has met trouble, and the rows are finite, so the wait ends.
 
 **Cost.** A rolling restart waits for the load.
 
-**Test.** `ReadinessTest.aLongLoadFromItsOwnDiskIsNoIdleWait`.
+**Tests.** `ReadinessTest.aLongLoadFromItsOwnDiskIsNoIdleWait` and `RecoveryTest.aCopyShowsItsProgressOnlyWhileItRecountsPublishedMinutes`.
