@@ -1,7 +1,6 @@
 package hushcount.server.control;
 
 import hushcount.env.Clock;
-import java.time.Instant;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Genesis;
@@ -9,6 +8,7 @@ import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Progress.Hold;
 import java.security.PublicKey;
+import java.time.Instant;
 
 /**
  * Creates the cluster. Without a {@link FoundingPermit} it may be the second one of these folders, so it passes two stages:

@@ -72,7 +72,8 @@ public final class FoundingPermit {
             if (named == null) {
                 return Instant.MAX;
             }
-            return named.equals(FileIdentity.of(file)) && FileIdentity.of(folder).equals(content.folder())
+            return named.equals(FileIdentity.of(file))
+                            && FileIdentity.of(folder).equals(content.folder())
                     ? named.birth().plus(LIFE)
                     : Instant.MIN;
         } catch (DamagedFileException e) {

@@ -152,7 +152,9 @@ final class NodeReports {
     }
 
     boolean lacksDiskForCounts(String node) {
-        return report(node).stream().flatMap(report -> report.counters().stream()).anyMatch(CounterCopy::lacksDisk);
+        return report(node).stream()
+                .flatMap(report -> report.counters().stream())
+                .anyMatch(CounterCopy::lacksDisk);
     }
 
     /** Whether a shard's leader has left a member out of the group, which therefore gets no entries. */

@@ -40,7 +40,8 @@ final class SlowNewcomers {
                 .map(node -> new Arrival(shard, node))
                 .forEach(arrival -> present.put(arrival, since.getOrDefault(arrival, nowMillis))));
         since = present;
-        since.forEach((arrival, sinceMillis) -> banIfOverdue(arrival.node(), lacksDisk.test(arrival.node()), sinceMillis, nowMillis));
+        since.forEach((arrival, sinceMillis) ->
+                banIfOverdue(arrival.node(), lacksDisk.test(arrival.node()), sinceMillis, nowMillis));
     }
 
     boolean includes(String node, long nowMillis) {

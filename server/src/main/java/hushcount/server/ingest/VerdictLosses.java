@@ -197,8 +197,14 @@ final class VerdictLosses {
     void save(boolean closing) throws IOException {
         String unlessClosed = pending != null || closing ? pending : CRASHED;
         Saved now = new Saved(
-                lastDay, unlessClosed, new TreeMap<>(members), List.copyOf(losses), starts, List.copyOf(filedDays),
- checked ? null : new Unchecked(lastDayBeforeStart, List.copyOf(uncheckedRuns)), lostThroughMinute);
+                lastDay,
+                unlessClosed,
+                new TreeMap<>(members),
+                List.copyOf(losses),
+                starts,
+                List.copyOf(filedDays),
+                checked ? null : new Unchecked(lastDayBeforeStart, List.copyOf(uncheckedRuns)),
+                lostThroughMinute);
         if (!now.equals(saved)) {
             AtomicFile.write(file, FORMAT, Json.write(now));
             saved = now;

@@ -1,9 +1,9 @@
 package hushcount.server.raft;
 
-import java.util.Collection;
 import hushcount.env.Clock;
 import hushcount.server.raft.FloorRule.Floor;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;

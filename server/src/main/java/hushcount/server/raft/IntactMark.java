@@ -1,7 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.Optional;
-import hushcount.server.store.UnreadableFileException;
 import hushcount.formats.Json;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
@@ -10,10 +8,12 @@ import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.store.IdentifiedFile;
+import hushcount.server.store.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.util.function.CheckedRunnable;

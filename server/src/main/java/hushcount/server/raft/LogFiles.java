@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.Objects;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
@@ -15,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -1,9 +1,9 @@
 package hushcount.server.raft;
 
-import hushcount.server.store.UnreadableFileException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
+import hushcount.server.store.UnreadableFileException;
 import hushcount.wire.Crc;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +54,11 @@ record LogSegment(Path file, long first, long last) {
      * @param whole nothing is missing, except perhaps a last write that a power cut tore
      * @param failedRead why nothing could be read, if so
      */
-    record Contents(List<TermIndex> entries, int bytes, boolean whole, @Nullable UnreadableFileException failedRead) {
+    record Contents(
+            List<TermIndex> entries,
+            int bytes,
+            boolean whole,
+            @Nullable UnreadableFileException failedRead) {
         Contents(List<TermIndex> entries, int bytes, boolean whole) {
             this(entries, bytes, whole, null);
         }

@@ -1,9 +1,9 @@
 package hushcount.server.raft;
 
-import hushcount.server.store.DiskReads;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import java.io.IOException;

@@ -1,11 +1,8 @@
 package hushcount.server.raft;
 
-import hushcount.server.store.DiskGuard;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import hushcount.env.Urgency;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +14,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one replica's log short. Only the supervising thread calls {@link #step}. */
 final class Snapshotter {

@@ -36,7 +36,8 @@ final class SpareRule {
         left.add(link.self());
         Predicate<TermIndex> isHeld = entry -> voters.all().stream()
                 .map(answers::get)
-                .anyMatch(answer -> answer != null && answer.intact() && answer.last().compareTo(entry) >= 0);
+                .anyMatch(answer ->
+                        answer != null && answer.intact() && answer.last().compareTo(entry) >= 0);
         return parts.gate().floorEntry().filter(isHeld).isPresent()
                 && voters.hasMajorityIn(left)
                 && voters.everyMajorityMeets(withDead(holders, voters, link));
@@ -45,7 +46,9 @@ final class SpareRule {
     /** A node that answers for a replica that does not may be keeping its own files, and so does not count. */
     private static Set<String> withDead(Set<String> holders, Membership voters, GroupLink link) {
         Set<String> nodes = new HashSet<>(holders);
-        voters.all().stream().filter(node -> !node.equals(link.self()) && !link.reaches(node).join()).forEach(nodes::add);
+        voters.all().stream()
+                .filter(node -> !node.equals(link.self()) && !link.reaches(node).join())
+                .forEach(nodes::add);
         return nodes;
     }
 }

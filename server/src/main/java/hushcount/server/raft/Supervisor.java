@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -237,7 +237,8 @@ final class Supervisor {
                 && !Files.exists(files.directory());
         BooleanSupplier isSpare = () -> SpareRule.isSpare(parts, view);
         // Nobody waits for a sole member's vote, and nobody could mend what it had begun to build on.
-        long lastIndex = (view.members().size() == 1 ? files.recover(isSpare) : files.recoverQuickly(isSpare)).getIndex();
+        long lastIndex =
+                (view.members().size() == 1 ? files.recover(isSpare) : files.recoverQuickly(isSpare)).getIndex();
         // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
         if (SnapshotLabel.checkedIndex(files.seed()) > lastIndex) {
             install(files.seed());

@@ -73,7 +73,10 @@ class FoundingTest {
 
     @Test
     void anOriginalThatLayUnusedForOverAWeekWaits() throws IOException {
-        assertThat(from(original, genesis, clockAt(weekLater())).create(NOW).progress().halted())
+        assertThat(from(original, genesis, clockAt(weekLater()))
+                        .create(NOW)
+                        .progress()
+                        .halted())
                 .isTrue();
     }
 
@@ -81,9 +84,15 @@ class FoundingTest {
     void thePermitsAgeGoesByMostClocksAndNotByTheFounders() throws IOException {
         Genesis real = Genesis.create(genesis.nodes(), Settings.DEFAULT, genesis.tokens(), null);
         long today = System.currentTimeMillis();
-        assertThat(from(original, real, clockAt(weekLater())).create(today).progress().halted())
+        assertThat(from(original, real, clockAt(weekLater()))
+                        .create(today)
+                        .progress()
+                        .halted())
                 .isFalse();
-        assertThat(from(original, real, clockAt(today)).create(weekLater()).progress().halted())
+        assertThat(from(original, real, clockAt(today))
+                        .create(weekLater())
+                        .progress()
+                        .halted())
                 .isTrue();
     }
 

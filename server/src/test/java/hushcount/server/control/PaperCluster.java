@@ -69,6 +69,7 @@ final class PaperCluster {
 
     /** Nodes that are up, but finish no move. */
     final Set<String> neverArriving = new HashSet<>();
+
     final Set<String> lackingDisk = new HashSet<>();
 
     final Set<String> crowded = new HashSet<>();

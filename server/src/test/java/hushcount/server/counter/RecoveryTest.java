@@ -7,9 +7,6 @@ import static hushcount.server.counter.CounterCluster.SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.StandardCopyOption;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
@@ -25,6 +22,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test begins with three copies that have published the minutes before 23:50 of a day. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -84,7 +84,8 @@ class RecoveryTest {
         cluster.ledgers.seal(EVENING + 1, 0);
         await(
                 "the next minute is counted",
-                () -> cluster.service("n1").report().stream().allMatch(copy -> !copy.digests().isEmpty()));
+                () -> cluster.service("n1").report().stream()
+                        .allMatch(copy -> !copy.digests().isEmpty()));
         assertThat(cluster.service("n1").catchUpSteps()).isEqualTo(steps);
     }
 

@@ -2,8 +2,6 @@ package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.env.Environment;
 import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
@@ -32,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's day is not the one that this machine's clock shows. */
 class VerdictTotalsTest extends StagedViews {
@@ -131,7 +131,10 @@ class VerdictTotalsTest extends StagedViews {
         try (VerdictTotals _ = start()) {
             assertThat(lossesAfterAStartOfN2()).isEmpty();
             RpcHandler peer = registrars.get("n1");
-            registrars.put("n1", request -> peer.handle(request).thenCompose(_ -> CompletableFuture.failedFuture(new IOException("cut"))));
+            registrars.put(
+                    "n1",
+                    request -> peer.handle(request)
+                            .thenCompose(_ -> CompletableFuture.failedFuture(new IOException("cut"))));
             assertThat(lossesAfterAStartOfN2()).singleElement().asString().contains("not heard yet");
 
             registrars.put("n1", peer);

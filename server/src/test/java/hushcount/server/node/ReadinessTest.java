@@ -82,8 +82,8 @@ class ReadinessTest extends StagedViews implements Clock {
     }
 
     private NodeReport report() {
-        CounterCopy copy =
-                new CounterCopy(0, 1, 1, List.of(), List.of(), List.of(), 0, true, lackedDays, false, false, false, null);
+        CounterCopy copy = new CounterCopy(
+                0, 1, 1, List.of(), List.of(), List.of(), 0, true, lackedDays, false, false, false, null);
         return new NodeReport(
                 "n1",
                 "",

@@ -2,18 +2,18 @@ package hushcount.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A replica starts while reads of its sound files fail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -148,7 +148,9 @@ class FailedReadsTest {
         group.assertNothingLost();
         for (String node : group.members()) {
             group.node(node).replica().snapshotSoon();
-            group.await("a purged log", () -> group.files(node, "log_0-.*|log_inprogress_0").isEmpty());
+            group.await(
+                    "a purged log",
+                    () -> group.files(node, "log_0-.*|log_inprogress_0").isEmpty());
         }
         group.assertNothingLost();
         return group;
@@ -176,9 +178,7 @@ class FailedReadsTest {
             group.startAll();
             group.await("a recovery", () -> !group.status("a").problem().equals("starting"));
 
-            assertThat(Directories.list(damaged(group, "a")))
-                    .as(KEPT)
-                    .isEmpty();
+            assertThat(Directories.list(damaged(group, "a"))).as(KEPT).isEmpty();
             group.stopAll();
             reads.end();
             group.startAll().assertNothingLost();

@@ -1,7 +1,7 @@
 package hushcount.server.raft;
 
-import hushcount.server.store.DamagedFileException;
 import hushcount.env.Environment;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

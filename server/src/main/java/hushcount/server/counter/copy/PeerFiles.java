@@ -1,6 +1,5 @@
 package hushcount.server.counter.copy;
 
-import java.util.function.LongPredicate;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
@@ -31,6 +30,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lends a shard's files to its other holders, and takes theirs. What arrives is audited against the releases. */
@@ -169,7 +169,8 @@ public final class PeerFiles {
         copy(node, kind, name, scratch, bytes -> disk.claim(scratch, bytes, replacedBytes), use);
     }
 
-    private void copy(String node, String kind, String name, Path scratch, LongPredicate claim, Use use) throws IOException {
+    private void copy(String node, String kind, String name, Path scratch, LongPredicate claim, Use use)
+            throws IOException {
         try {
             copier.fetch(node, kind, name, scratch, claim);
             use.arrived(Directories.list(scratch).getFirst());
@@ -185,7 +186,8 @@ public final class PeerFiles {
                 .toList();
     }
 
-    private void fetch(ShardStore store, View view, String name, Path scratch, long replacedBytes, Use use) throws IOException {
+    private void fetch(ShardStore store, View view, String name, Path scratch, long replacedBytes, Use use)
+            throws IOException {
         LongPredicate claim = bytes -> {
             boolean fits = disk.claim(scratch, bytes, replacedBytes);
             store.noteOffer(fits);

@@ -84,8 +84,11 @@ public final class ShardCopy {
     public synchronized void accept(View view, List<DayTally.Answer> answers) {
         LiveDay day = counting;
         if (ordered == null && day != null) {
-            boolean advances = answers.stream().anyMatch(answer -> !answer.deltas().next().equals(answer.from()));
-            if (advances && faults.trouble() == null && closedMinute() < view.progress().nextMinute() - 1) {
+            boolean advances =
+                    answers.stream().anyMatch(answer -> !answer.deltas().next().equals(answer.from()));
+            if (advances
+                    && faults.trouble() == null
+                    && closedMinute() < view.progress().nextMinute() - 1) {
                 catchUpSteps++;
             }
             guarded(view, () -> day.change(tally -> tally.accept(answers)));
