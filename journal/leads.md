@@ -10,10 +10,6 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - Shown: `SoakTest` with two members fails on the seeds 9101 and 9102 in 120 rounds. Both replicas wait after an old disk and a restart of all, and nothing is lost. The cause is probably the rule for a retired pair ([L16](bugs/L16.md)), which the test does not expect.
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
-- By reading, one clock that is over 7 days ahead voids its node's founding permit.
-- By reading, `/readyz` gives 200 after 30 s although a counter copy still catches up from the ledgers' rows.
-- Seen once: a snapshot ran out of disk and restarted its copy, which is probably also the untraced write of [H42](bugs/H42.md). `Snapshotter.mayFit` goes by the last snapshot's size, and a requested snapshot skips it, so the restarts may repeat.
-- By reading, a new node with room beyond its reserve, but for less than one archive, keeps its counter moves waiting for 10 minutes, and `status` names no disk.
 - Not run by the last tester of the core: over 12 nodes, cells, full memory, overload, counters in scratch files, sync errors that pass, a steady clock that freezes, a rollback of all disks.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 

@@ -29,7 +29,7 @@ and nothing was published until room was made. Three such nodes stopped when one
 **Fix.** Scratch files of ids may use the reserve down to a floor, a 32nd of its fixed part and so at most 64 MiB. Only then does memory hold them. This goes for every copy, since a spare one is needed at the next fault.
 
 **Seen.** The one node published 13 s after the restart, and a smaller one after 8 s. The three published 13 s after the cut and 2 s after the kill. The three runs with 6 MiB free still published every minute.
-In the one with a node killed, a copy again failed once for lack of space and started again; see [the leads](../leads.md).
+In the one with a node killed, a copy again failed once for lack of space and started again; see [H70](H70.md).
 
 **Cost.** Ids can take room that the reserve kept for a snapshot. A node that has neither disk above the floor nor the memory still puts the load off.
 
