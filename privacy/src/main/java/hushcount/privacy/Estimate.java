@@ -9,6 +9,7 @@ package hushcount.privacy;
  * @param biasUp how much higher
  * @param upperEnd those errors if the share of refused events is as high as is not ruled out. Comparisons of periods
  *     leave it out, since such a share would scale both.
+ * @param timingBias what the hours of play may add to those errors
  * @param refusedShare of the events of the key's group in the same period
  * @param weight that share's weight in a sum
  * @param unbounded too few events were counted, or followed, to bound the raw figure from above
@@ -21,6 +22,7 @@ public record Estimate(
         double biasDown,
         double biasUp,
         UpperEnd upperEnd,
+        TimingBias timingBias,
         double refusedShare,
         double weight,
         boolean unbounded,
@@ -42,7 +44,8 @@ public record Estimate(
     }
 
     /** The sum of no estimates. */
-    public static final Estimate ZERO = new Estimate(0, 0, 0, 0, new UpperEnd(0, 0), 0, 0, false, false, false);
+    public static final Estimate ZERO =
+            new Estimate(0, 0, 0, 0, new UpperEnd(0, 0), TimingBias.NONE, 0, 0, false, false, false);
 
     /** For another key, or another day. */
     public Estimate plus(Estimate other) {
@@ -53,6 +56,7 @@ public record Estimate(
                 biasDown + other.biasDown,
                 biasUp + other.biasUp,
                 upperEnd.plus(other.upperEnd),
+                timingBias.plus(other.timingBias),
                 both == 0 ? 0 : (weight * refusedShare + other.weight * other.refusedShare) / both,
                 both,
                 unbounded || other.unbounded,
@@ -62,7 +66,15 @@ public record Estimate(
 
     /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */
     public boolean saturated() {
-        return unbounded || (holdsGuess && mayBeFarOff(value, variance, biasDown, upperEnd));
+        return unbounded || (holdsGuess && mayBeFarOff(value, variance, mostDown(), upperEnd));
+    }
+
+    private double addedBack() {
+        return refusedShare * Math.abs((double) value);
+    }
+
+    private double mostDown() {
+        return timingBias.mostDown(Math.abs(biasDown), addedBack(), variance);
     }
 
     /** Noise is no reason, unless the value is lost in it and it may hide several times as many events as it seems to. */
@@ -84,7 +96,8 @@ public record Estimate(
         if (withheld()) {
             return capped.low();
         }
-        return unbounded ? Math.min(value, capped.low()) : value - reach(variance + coinciding(), biasDown);
+        double reach = Math.sqrt(Belief.square(Interval.Z_95) * (variance + coinciding()) + Belief.square(mostDown()));
+        return unbounded ? Math.min(value, capped.low()) : value - Math.round(reach);
     }
 
     /**
@@ -92,24 +105,19 @@ public record Estimate(
      * lost nothing, and lies right there. The nearer the bias comes to all that was added back, the more both add up whole.
      */
     private double coinciding() {
-        double addedBack = refusedShare * Math.abs((double) value);
-        if (!withholdsGuess || addedBack == 0) {
+        if (!withholdsGuess || addedBack() == 0) {
             return 0;
         }
-        double part = Math.min(1, Math.abs(biasDown) / addedBack);
-        return 2 * Belief.square(part) * Math.abs(biasDown) * Math.sqrt(variance) / Interval.Z_95;
+        double part = Math.min(1, mostDown() / addedBack());
+        return 2 * Belief.square(part) * mostDown() * Math.sqrt(variance) / Interval.Z_95;
     }
 
     /** It has no meaning if the estimate is saturated. */
     public long high() {
-        return value + reach(upperEnd.variance, upperEnd.bias);
+        return value + Math.round(timingBias.reachUp(upperEnd.variance, Math.abs(upperEnd.bias)));
     }
 
     public long refusedPercent() {
         return Math.round(100 * refusedShare);
-    }
-
-    private static long reach(double variance, double bias) {
-        return Math.round(Math.sqrt(Belief.square(Interval.Z_95) * variance + Belief.square(bias)));
     }
 }

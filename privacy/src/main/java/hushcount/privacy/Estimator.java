@@ -55,6 +55,9 @@ public final class Estimator {
      */
     private static final double RULED_OUT = 3;
 
+    /** In standard deviations. A group is taken for heavier than everyone on slight evidence, since that only widens intervals. */
+    private static final double HEAVIER = 1;
+
     /** Listeners run out of points, so the last minutes' ratio is up to about this many times that of the day so far. */
     private static final double LATE_OVER_DAY = 6;
 
@@ -91,6 +94,7 @@ public final class Estimator {
      * All that the estimates of a minute's running totals need.
      *
      * @param earlierRhythm by the halves of the anchor before
+     * @param middleRatio where the halves meet
      * @param latestRatio the highest ratio of a key that was played only in the last hours
      * @param unmeasuredRatio the highest ratio that is not ruled out; 0 if the one used is confirmed
      */
@@ -100,6 +104,7 @@ public final class Estimator {
             Scaling scaling,
             Rhythm rhythm,
             Rhythm earlierRhythm,
+            double middleRatio,
             double latestRatio,
             double anchorVariance,
             boolean fallsShort,
@@ -182,12 +187,17 @@ public final class Estimator {
         return anchor(anchor(minute) * 7 / 8);
     }
 
+    private static int fiveEighths(int minute) {
+        return Math.min(minute, Math.max(halfway(minute) + SPAN, anchor(anchor(minute) * 5 / 8)));
+    }
+
     /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads its start. */
     public static IntStream tallyMinutes(int minute) {
         int earlier = earlierAnchor(minute);
         return IntStream.of(
                 halfway(earlier),
                 halfway(minute),
+                fiveEighths(minute),
                 lastEighth(minute),
                 earlierAnchor(earlierAnchor(earlier)),
                 earlierAnchor(earlier),
@@ -204,7 +214,7 @@ public final class Estimator {
         Day day = day(minute);
         Long atAnchor = before.anchor();
         if (atAnchor == null) {
-            return scaled(minute, before, (double) now, square(calibration.stddev(keyIndex, minute)));
+            return scaled(minute, before, now, (double) now, square(calibration.stddev(keyIndex, minute)));
         }
         Belief growth = day.trend.growth();
         Belief carried = new Belief(atAnchor * (1 + growth.mean()), square((double) atAnchor) * growth.variance());
@@ -214,10 +224,10 @@ public final class Estimator {
             counted = new Belief((double) now, counted.variance());
         }
         double ownPace = Math.min(noise, square(Trend.SPREAD * atAnchor * growth.mean()));
-        return scaled(minute, before, counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
+        return scaled(minute, before, now, counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
     }
 
-    private Estimate scaled(int minute, Waypoints before, double counted, double variance) {
+    private Estimate scaled(int minute, Waypoints before, long now, double counted, double variance) {
         Day day = day(minute);
         Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted, versions);
         double excess = versions.estimator() == 1 ? 0 : timing.excess();
@@ -231,7 +241,13 @@ public final class Estimator {
         }
         Scaling scaling = day.scaling.timed(excess, timing, day.latestRatio);
         if (versions.withholdsGuesses()) {
-            scaling = day.keyCapLosses.widen(scaling, 0, counted, day.mostRefused);
+            scaling = scaling.towards(day.middleRatio, timing).assuming(counted - (double) now);
+            // An early key may have stopped, and then nothing that was carried forward is real.
+            double carried =
+                    before.anchor() == null ? 0 : Math.max(0, counted - (double) Math.max(now, before.anchor()));
+            return day.keyCapLosses
+                    .widen(scaling, 0, counted, day.mostRefused)
+                    .of(counted, variance + square(timing.early() * carried), versions);
         }
         return scaling.of(counted, variance, versions);
     }
@@ -272,7 +288,8 @@ public final class Estimator {
         if (since < halfway(minute)) {
             Rhythm.Timing timing = rhythmAfter(since, minute, usualBefore, scaling.ratio())
                     .of(halfway == null ? null : Long.valueOf(halfway - before), (double) (now - before), versions);
-            scaling = scaling.timed(timing.excess(), timing, day(minute).latestRatio);
+            scaling = scaling.timed(timing.excess(), timing, day(minute).latestRatio)
+                    .towards(day(minute).middleRatio, timing);
         }
         // No value shows when it was played within a half. One that was unlike its group before may be so there too.
         double expected = usualBefore * (double) now;
@@ -305,12 +322,14 @@ public final class Estimator {
             boolean frozen = fallsShort || isFrozen(kept, kept) || isFrozen(lately, kept);
             double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
                     * (1 + trend.growth().mean()));
-            double unmeasured = everyones != null ? everyones.unmeasuredRatio : unmeasuredRatio(trend.ratio(), minute);
+            double unmeasured = Math.max(
+                    everyones == null ? 0 : everyones.unmeasuredRatio,
+                    answersForItself(minute) ? unmeasuredRatio(trend.ratio(), minute) : 0);
             double overflow = tallies.overflow(minute, 1 / kept.mean() - 1);
             Scaling scaling = withoutFew(scaling(trend.ratio(), kept, overflow, frozen), MIDNIGHT, minute)
                     .allowing(unmeasured);
-            Belief latest = keptShare(lastEighth(minute), minute, loosened(lately));
-            Scaling ofLatest = scaling(1 / latest.mean() - 1, latest, 0, false);
+            Scaling afterHalfway = scalingOf(keptShare(halfway(minute), fiveEighths(minute), loosened(kept)));
+            Scaling ofLatest = scalingOf(keptShare(lastEighth(minute), minute, loosened(lately)));
             double latestRatio = Math.max(scaling.ratio(), ofLatest.ratio() + ofLatest.up());
             return new Day(
                     trend,
@@ -318,6 +337,7 @@ public final class Estimator {
                     scaling,
                     rhythm(anchor(minute), minute),
                     rhythm(earlierAnchor(minute), minute),
+                    afterHalfway.ratio() - afterHalfway.down(),
                     versions.withholdsGuesses()
                             ? Math.max(latestRatio, unmeasuredRatio(lastEighth(minute), minute))
                             : latestRatio,
@@ -329,23 +349,40 @@ public final class Estimator {
         });
     }
 
-    /** A group's listeners are taken to play as much as everyone, and as much of it on repeat. */
     private KeyCapLosses keyCapLosses(int anchor, int minute) {
-        Caps caps = calibration.parameters().capsOf(keyIndex);
-        Estimator everyones = ofAll == null ? this : ofAll;
-        OptionalDouble listeners = heavyListening.listeners(minute);
-        double eventsEach = listeners.isPresent()
-                ? everyones.counted(MIDNIGHT, minute) / listeners.getAsDouble()
-                : Math.min(caps.points(), USUAL_EVENTS_OVER_KEY_CAP * caps.perKey());
-        double fullCount = caps.perKey() * counted(MIDNIGHT, minute) / eventsEach;
+        double fullCount =
+                calibration.parameters().capsOf(keyIndex).perKey() * counted(MIDNIGHT, minute) / eventsEach(minute);
         double ownRatio = shares(minute).trend.ratio();
         double shareOfFew = tallies.through(minute).shareOfFew() * ownRatio / (1 + ownRatio);
+        // Where activity cannot explain refusals, a few listeners may have lost them in loops.
         if (keyIndex != 0 || heavyListening.listeners(anchor).isEmpty()) {
-            return new KeyCapLosses(fullCount, 0, shareOfFew);
+            return new KeyCapLosses(
+                    fullCount, Math.min(ownRatio, tallies.mostRatioOfFew(anchor)) / (1 + ownRatio), shareOfFew);
         }
-        double ratio = everyones.shares(minute).trend.ratio();
-        return new KeyCapLosses(
-                fullCount, Math.max(0, ratio - heavyListening.ratioForPoints(anchor)) / (1 + ratio), shareOfFew);
+        double ratio = everyones().shares(minute).trend.ratio();
+        double ofEveryone = Math.max(0, ratio - heavyListening.ratioForPoints(anchor)) / (1 + ratio);
+        double ofGroup = Math.clamp(ownRatio - ratio, 0, tallies.mostRatioOfFew(anchor)) / (1 + ownRatio);
+        return new KeyCapLosses(fullCount, ofEveryone + ofGroup, shareOfFew);
+    }
+
+    /** A listener's counted events. The more of a group's are refused beyond everyone's, the nearer it is to the most. */
+    private double eventsEach(int minute) {
+        Caps caps = calibration.parameters().capsOf(keyIndex);
+        double most = Math.min(caps.points(), USUAL_EVENTS_OVER_KEY_CAP * caps.perKey());
+        OptionalDouble listeners = heavyListening.listeners(minute);
+        if (listeners.isEmpty()) {
+            return most;
+        }
+        double usual = everyones().counted(MIDNIGHT, minute) / listeners.getAsDouble();
+        double surplus = surplusOverEveryone(minute);
+        double nearer = surplus == 0
+                ? 0
+                : surplus / (surplus + everyones().shares(minute).trend.ratio());
+        return usual + nearer * Math.max(0, most - usual);
+    }
+
+    private Estimator everyones() {
+        return ofAll == null ? this : ofAll;
     }
 
     /** Fixed caps already take a key to be as full as it can be, so they get no further margin here. */
@@ -406,11 +443,29 @@ public final class Estimator {
                 : 0;
     }
 
-    /** The same for a part of the day, from everyone's tallies. */
+    /** The same for a part of the day. */
     private double unmeasuredRatio(int since, int minute) {
-        if (ofAll != null) {
-            return ofAll.unmeasuredRatio(since, minute);
-        }
+        return Math.max(
+                ofAll == null ? 0 : ofAll.unmeasuredRatio(since, minute),
+                answersForItself(minute) ? ownUnmeasuredRatio(since, minute) : 0);
+    }
+
+    /** A group's upper ends rest on everyone's tallies, until its own show that it loses more. */
+    private boolean answersForItself(int minute) {
+        return ofAll == null || (versions.withholdsGuesses() && surplusOverEveryone(minute) > 0);
+    }
+
+    /** How far the group's ratio surely lies above everyone's. */
+    private double surplusOverEveryone(int minute) {
+        return ofAll == null
+                ? 0
+                : Math.max(
+                        0,
+                        tallies.through(anchor(minute)).lowestRatio(HEAVIER)
+                                - ofAll.shares(minute).trend.ratio());
+    }
+
+    private double ownUnmeasuredRatio(int since, int minute) {
         double times = Math.min(LATE_OVER_DAY, (minute + 1.0) / Math.max(1, minute - since));
         TallyReader.Sample period = tallies.between(since, minute);
         return beyondUsed(
@@ -482,6 +537,10 @@ public final class Estimator {
         return new Belief(kept.mean(), kept.variance() + square(Trend.SPREAD * Math.min(kept.mean(), 1 - kept.mean())));
     }
 
+    private Scaling scalingOf(Belief kept) {
+        return scaling(1 / kept.mean() - 1, kept, 0, false);
+    }
+
     /** A key's ratio differs from the one used by the tallies' errors, by its listeners' taste, and by any overflow. */
     private Scaling scaling(double ratio, Belief kept, double overflow, boolean frozen) {
         double reach = Interval.Z_95 * kept.stddev();
@@ -495,6 +554,7 @@ public final class Estimator {
                 Math.hypot(most - ratio, ratio * (taste - 1 + overflow)),
                 ratio,
                 0,
+                TimingBias.NONE,
                 Math.clamp(calibration.parameters().capsOf(keyIndex).perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED),
                 frozen || overflow >= MOST_OVERFLOW);
     }

@@ -11,9 +11,17 @@ import static hushcount.privacy.Belief.square;
  * @param lateExcess how much higher the ratio of a late key is. Noise blurs how many of a key's events were late.
  * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
  */
-record Scaling(double ratio, double down, double up, double ceiling, double lateExcess, int run, boolean saturated) {
+record Scaling(
+        double ratio,
+        double down,
+        double up,
+        double ceiling,
+        double lateExcess,
+        TimingBias timingBias,
+        int run,
+        boolean saturated) {
     Scaling allowing(double higher) {
-        return new Scaling(ratio, down, up, Math.max(ceiling, higher), lateExcess, run, saturated);
+        return new Scaling(ratio, down, up, Math.max(ceiling, higher), lateExcess, timingBias, run, saturated);
     }
 
     /** For a key that was played at other hours than its group. An early one may have lost nothing. */
@@ -26,9 +34,30 @@ record Scaling(double ratio, double down, double up, double ceiling, double late
                         up,
                         Math.max(own, ceiling),
                         Math.max(0, latestRatio - own),
+                        timing.parts().bias(own, Math.max(0, latestRatio - own)),
                         run,
                         saturated)
                 .reaching(late);
+    }
+
+    /** No value shows when a key was played within a half, so one that leans may lie where the halves meet. */
+    Scaling towards(double middle, Rhythm.Timing timing) {
+        return reachingDown(ratio - Math.min(1, 2 * timing.late()) * (ratio - middle))
+                .reaching(ratio + Math.min(1, 2 * timing.early()) * (middle - ratio));
+    }
+
+    /** So many of the counted events were assumed from the group's pace, against the key's present value. */
+    Scaling assuming(double events) {
+        double scaled = events * (1 + ratio);
+        return new Scaling(
+                ratio,
+                down,
+                up,
+                ceiling,
+                lateExcess,
+                timingBias.plus(new TimingBias(scaled, 0, -scaled, 0)),
+                run,
+                saturated);
     }
 
     /** This share of the capped events may lie on other keys alone. */
@@ -38,16 +67,17 @@ record Scaling(double ratio, double down, double up, double ceiling, double late
 
     /** A key's ratio may be as low as this. */
     Scaling reachingDown(double lower) {
-        return new Scaling(ratio, Math.clamp(ratio - lower, down, ratio), up, ceiling, lateExcess, run, saturated);
+        return new Scaling(
+                ratio, Math.clamp(ratio - lower, down, ratio), up, ceiling, lateExcess, timingBias, run, saturated);
     }
 
     /** And as high. */
     Scaling reaching(double higher) {
-        return new Scaling(ratio, down, Math.max(up, higher - ratio), ceiling, lateExcess, run, saturated);
+        return new Scaling(ratio, down, Math.max(up, higher - ratio), ceiling, lateExcess, timingBias, run, saturated);
     }
 
     Scaling saturatedIf(boolean unbounded) {
-        return new Scaling(ratio, down, up, ceiling, lateExcess, run, saturated || unbounded);
+        return new Scaling(ratio, down, up, ceiling, lateExcess, timingBias, run, saturated || unbounded);
     }
 
     Estimate of(double counted, double variance, RuleVersions versions) {
@@ -64,6 +94,7 @@ record Scaling(double ratio, double down, double up, double ceiling, double late
                 counted * down,
                 counted * up,
                 upperEnd,
+                versions.withholdsGuesses() ? timingBias : TimingBias.NONE,
                 ratio / (1 + ratio),
                 Math.max(1, Math.abs((double) value)),
                 saturated,

@@ -5,6 +5,7 @@ import static hushcount.privacy.TallyRule.COUNTED_TIER;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ final class TallyReader {
 
     /** A tier that less than this share of the listeners would fill is that of a few, who need not play what the rest do. */
     private static final double FEW = 0.05;
+
+    /** The most listeners who are taken to loop, as a share of those whom the day's counted events would fill. */
+    private static final double MOST_LOOPING = 0.1;
 
     /**
      * The events of some minutes, in units of the counted tier's stride.
@@ -72,6 +76,12 @@ final class TallyReader {
             return surelyCounted < 0
                     ? Double.POSITIVE_INFINITY
                     : mostCapped(deviations) / (double) Math.max(1, surelyCounted);
+        }
+
+        /** The lowest ratio that the noise leaves open. */
+        double lowestRatio(double deviations) {
+            return Math.max(0, mostCapped(-deviations))
+                    / (Math.max(1.0, (double) counted) + deviations * Math.sqrt(noise));
         }
 
         double mostCapped(double deviations) {
@@ -127,6 +137,17 @@ final class TallyReader {
     /** So many events of a {@link Sample}'s units. */
     double events(double units) {
         return units * (double) rule.stride(COUNTED_TIER);
+    }
+
+    /** The most capped events, for each counted one, that a few listeners can have lost. They may fill every tier. */
+    double mostRatioOfFew(int minute) {
+        Belief[] tiers = tiersAt(minute);
+        double everyone = listeners(tiers, COUNTED_TIER) * Tree.MINUTES / (minute + 1);
+        double capped = IntStream.range(FIRST_CAPPED_TIER, tiers.length)
+                .mapToDouble(tier ->
+                        weight(tier) * rule.capacity(tier) * Math.min(listeners(tiers, tier), MOST_LOOPING * everyone))
+                .sum();
+        return capped / Math.max(1, tiers[COUNTED_TIER].mean());
     }
 
     /** The share of the events counted by one minute that were counted by an earlier one. */

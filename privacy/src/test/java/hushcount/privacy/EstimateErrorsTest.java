@@ -92,6 +92,12 @@ class EstimateErrorsTest {
     }
 
     @Test
+    void aKeyWithATwentiethOfTheEventsIsMostlyShown() {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0));
+        assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.05))));
+    }
+
+    @Test
     void manyBotsDoNotInflateTheOtherKeys() {
         assertCloseOrFlagged(botDay(40, 30_000).playedOnly(0, 24, 0.01, LAST));
     }
@@ -108,13 +114,22 @@ class EstimateErrorsTest {
         }
     }
 
-    /** Fixed caps count no activity, so nothing tells the bots' first few hundred plays from heavy listeners'. */
-    @Test
-    @KnownBug(ids = "A24", shownBy = "outside the interval")
-    void someBotsLeaveTheOtherKeysInTheirIntervalsUnderFixedCaps() {
+    /** Fixed caps count no activity, nor is it counted by region, so nothing tells bots there from heavy listeners. */
+    @ParameterizedTest
+    @CsvSource({"100, 300", "100, 1000", "40, 1000"})
+    void someBotsLeaveTheOtherKeysInTheirIntervalsWhereActivityDoesNotShowThem(int botsIn4000, int loops) {
         Calibration fixed = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()));
-        SimulatedDay day = new SimulatedDay(fixed, 92, 2e6, 4000, FIRST_DRAW, 100, 1000);
-        assertHold("another key", totals(day.playedOnly(0, 24, 0.01)).toList());
+        List<Reading> underFixedCaps = read(
+                days(draw -> new SimulatedDay(fixed, 92, 2e6, 4000, draw, botsIn4000, loops)),
+                day -> totals(day.playedOnly(0, 24, 0.01)));
+        assertHold("another key", underFixedCaps);
+        assertMostlyShown(underFixedCaps);
+        List<Reading> inTheirRegion = read(
+                days(draw -> new SimulatedDay(CALIBRATION, 92, 1e5, 4000, draw, botsIn4000, loops)
+                        .asRegionBeside(new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0))),
+                day -> totals(day.playedOnly(0, 24, BELOW_KEY_CAP)));
+        assertHold("another key of their region", inTheirRegion);
+        assertMostlyShown(inTheirRegion);
     }
 
     @ParameterizedTest
@@ -207,34 +222,60 @@ class EstimateErrorsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"92, 0", "92, 6", "92, 12", "92, 22", "400, 3", "400, 6", "400, 12", "2016, 12"})
+    void aKeyOfOneHourStaysInItsInterval(int events, int hour) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, events, 2e6, SAMPLE, draw, 0, 0));
+        List<Reading> totals =
+                read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003)).filter(key -> key.raw() > 0));
+        assertHold("its total", totals);
+        assertMostlyShown(totals);
+        assertHold("its change since 00:20", read(days, day -> changes(day.playedOnly(hour, hour + 1, 0.003), 20)));
+    }
+
+    /** While its hour lies across the middle of the day so far, its halves look like a steady key's. */
     @Test
     @KnownBug(ids = "A41", shownBy = "outside the interval")
-    void aKeyOfTheFirstHourStaysInItsInterval() {
-        assertHold("a key of the first hour", read(ordinaryDays(), day -> totals(day.playedOnly(0, 1, 0.003))));
+    void aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused() {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 2016, 2e6, SAMPLE, draw, 0, 0));
+        assertHold("its total", read(days, day -> totals(day.playedOnly(3, 4, 0.003))));
     }
 
     @Test
-    @KnownBug(ids = "A41", shownBy = "outside the interval")
-    void aKeyOfOneHourAtNoonStaysInItsInterval() {
-        assertHold("a key of noon", read(ordinaryDays(), day -> totals(day.playedOnly(12, 13, 0.003))));
-    }
-
-    @Test
-    @KnownBug(ids = "A42", shownBy = UNFLAGGED)
     void aSumOfSmallNightKeysIsCloseOrFlagged() {
         days(draw -> new SimulatedDay(CALIBRATION, 400, 90_000, SAMPLE, draw, 0, 0))
                 .forEach(day -> assertCloseOrFlagged(sum(day.manyPlayedOnly(100, 0, 3, 7e-5), LAST)));
     }
 
-    @Test
-    @KnownBug(ids = "A43", shownBy = "outside the interval")
-    void aHitOfASmallRegionOfHeavierListenersStaysInItsInterval() {
-        assertHold("the hit", hitOfASmallRegion(20));
+    @ParameterizedTest
+    @CsvSource({
+        "92, 90000, 0, 14e-5",
+        "92, 2e6, 0, 6e-6",
+        "92, 2e6, 21, 6e-6",
+        "400, 90000, 0, 7e-5",
+        "2016, 2e6, 0, 6e-7"
+    })
+    void aSumOfSmallKeysOfThreeHoursStaysInItsInterval(int events, double listeners, int hour, double share) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, events, listeners, SAMPLE, draw, 0, 0));
+        assertHold("the sum", read(days, day -> {
+            List<Track> keys = day.manyPlayedOnly(100, hour, hour + 3, share);
+            return minutes().mapToObj(minute -> sum(keys, minute));
+        }));
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, 6000, 20", "200, 30000, 20", "200, 6000, 200", "1000, 3000, 92"})
+    void theKeysOfASmallRegionStayInTheirIntervalsHoweverMuchItPlays(int events, int listeners, int eventsElsewhere) {
+        List<SimulatedDay> days = smallRegion(events, listeners, eventsElsewhere);
+        assertHold("the hit", read(days, day -> totals(day.looped())));
+        assertHold("another key", read(days, day -> totals(day.playedOnly(0, 24, BELOW_KEY_CAP))));
+    }
+
+    /** Its tallies are lost in their noise, so its hit looks like one that many listeners play once. */
     @Test
-    void aHitOfASmallRegionThatListensLikeTheRestStaysInItsInterval() {
-        assertHold("the hit", hitOfASmallRegion(200));
+    @KnownBug(ids = "A43", shownBy = "outside the interval")
+    void aHitOfATinyRegionOfHeavierListenersStaysInItsInterval() {
+        assertHold("the hit", read(smallRegion(200, 1000, 20), day -> totals(day.looped())));
     }
 
     @Test
@@ -247,14 +288,9 @@ class EstimateErrorsTest {
         assertThat(key.estimate().withheld()).as("a large key is null").isFalse();
     }
 
-    private static List<Reading> hitOfASmallRegion(int eventsElsewhere) {
-        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 200, 6000, SAMPLE, draw, 0, 0, 0.04)
+    private static List<SimulatedDay> smallRegion(int events, int listeners, int eventsElsewhere) {
+        return days(draw -> new SimulatedDay(CALIBRATION, events, listeners, SAMPLE, draw, 0, 0, 0.04)
                 .asRegionBeside(new SimulatedDay(CALIBRATION, eventsElsewhere, 114_000, SAMPLE, draw, 0, 0)));
-        return read(days, day -> totals(day.looped()));
-    }
-
-    private static List<SimulatedDay> ordinaryDays() {
-        return days(draw -> new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0));
     }
 
     private static Reading sum(List<Track> keys, int minute) {
