@@ -69,7 +69,11 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                         new DayPlan(Minutes.day(MIDNIGHT) + day, calibration, DaySecret.generate(new SecureRandom())))
                 .toList();
         controller = new StandInController(viewOf(null));
-        service = new CounterService(
+        service = startService();
+    }
+
+    private CounterService startService() {
+        return new CounterService(
                 Environment.SYSTEM,
                 genesis,
                 directory,
@@ -130,17 +134,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         service.close();
         pulls.clear();
         metrics = new PrometheusRegistry();
-        service = new CounterService(
-                Environment.SYSTEM,
-                genesis,
-                directory,
-                controller,
-                this,
-                this,
-                copier,
-                DiskGuard.none(),
-                _ -> Optional.empty(),
-                metrics);
+        service = startService();
         awaitSaved();
     }
 

@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import hushcount.cli.api.Api;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
@@ -22,16 +23,19 @@ import java.util.stream.Collectors;
 final class Tally {
     record Acknowledged(Play play, Instant minute) {}
 
+    private final AtomicInteger undecided = new AtomicInteger();
     private final Map<List<String>, Acknowledged> byUserAndId = new ConcurrentHashMap<>();
 
     /** Sends over HTTP until each event has a verdict, and returns the statuses. */
     List<String> post(Api ingest, List<Play> plays) {
         byte[] body = Play.ndjson(plays).getBytes(UTF_8);
-        Api.Response answer = Eventually.obtain(
-                "a node that takes events",
-                Cli.PATIENCE,
-                () -> Optional.of(ingest.post("/v1/events", "application/x-ndjson", body))
-                        .filter(response -> response.status() != 503 && response.status() != 429));
+        Api.Response answer = Eventually.obtain("a node that takes events", Cli.PATIENCE, () -> {
+            Api.Response response = ingest.post("/v1/events", "application/x-ndjson", body);
+            if (response.status() == 503) {
+                undecided.incrementAndGet();
+            }
+            return Optional.of(response).filter(_ -> response.status() != 503 && response.status() != 429);
+        });
         List<String> statuses = new ArrayList<>();
         answer.require().required("results").forEach(result -> {
             if (result.has("minute")) {
@@ -43,6 +47,11 @@ final class Tally {
         });
         assertThat(statuses).hasSameSizeAs(plays).doesNotContain("retry");
         return statuses;
+    }
+
+    /** The posts so far that got 503 and were sent again. Any of their events may have counted the first time. */
+    int undecided() {
+        return undecided.get();
     }
 
     /** Sends through the Java client, and returns the statuses. */

@@ -86,7 +86,7 @@ class DamageTest {
             group.stopAll();
             flipAByte(group.files("a", "log_.*").getLast());
             group.startAll().assertNoLeader();
-            group.awaitProblem("a", "too few copies are intact");
+            group.awaitWholeProblem("a", "too few copies are intact.*");
             assertThat(Directories.list(group.disk("a").resolve(group.id + "/damaged")))
                     .hasSize(1);
         }

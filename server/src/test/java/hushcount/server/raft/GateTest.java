@@ -37,7 +37,7 @@ class GateTest extends RaftContract {
             group.network.heal();
             group.await("c to give up leading", () -> group.currentLeader().isEmpty());
             group.assertNoLeader();
-            group.awaitProblem("a", "waiting to hear from b");
+            group.awaitWholeProblem("a", "waiting to hear from b");
 
             group.start("b");
             group.assertNothingLost();
@@ -140,7 +140,7 @@ class GateTest extends RaftContract {
             group.wipe("a");
             group.wipe("b");
             group.startAll().assertNoLeader();
-            group.awaitProblem("a", "too few copies are intact");
+            group.awaitWholeProblem("a", "too few copies are intact.*");
 
             group.node("c").replica().continueAlone().join();
             group.announce("c");
@@ -155,7 +155,7 @@ class GateTest extends RaftContract {
         try (var group = new TestGroup(rig, "a")) {
             group.mayStartEmpty = false;
             group.startAll().assertNoLeader();
-            group.awaitProblem("a", "no member holds the group's state");
+            group.awaitWholeProblem("a", "no member holds the group's state");
             group.node("a").replica().continueAlone().join();
             group.assertNothingLost();
         }

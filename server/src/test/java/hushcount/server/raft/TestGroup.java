@@ -198,6 +198,10 @@ final class TestGroup implements AutoCloseable {
         await(name + " to say " + part, () -> status(name).problem().contains(part));
     }
 
+    void awaitWholeProblem(String name, String pattern) {
+        await(name + " to say " + pattern, () -> status(name).problem().matches(pattern));
+    }
+
     Optional<String> currentLeader() {
         return Map.copyOf(nodes).entrySet().stream()
                 .filter(node -> node.getValue().replica().isLeader())
