@@ -247,3 +247,18 @@ The disks of `LedgerMachineTest.atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom`
 ## An election in mid-move
 
 `MembershipTest` was the open test of [L76](bugs/L76.md). It demanded one of the two possible fixes, that no step swaps a voter, and the other was made. `ElectionDuringMoveTest` replaces it, and brings the election about on Ratis.
+A model that had written neither read both, and agreed that it is as strict. It also agreed to the script's changed wait, and saw it show the loss on the old code and pass on the new, twice each.
+
+## Checks that were put back
+
+A model that had not written them found these weaker than they had been.
+
+| Test | Now |
+|---|---|
+| `GateTest`, `DamageTest` | They still wait for the gate's reason, but demand it whole again. |
+| `Drill.send` | A batch may be all `duplicate` only if it got 503 and was sent again. |
+| `EstimateErrorsTest` | A key with a twentieth of the events must mostly be shown on an ordinary day. Among heavy listeners it may be null, which is the cost of [A29](bugs/A29.md). |
+| `RegionByRegionTest` | Unchanged: its old limit is a known bug under T3. |
+
+The first edit of the script `first-retention-makes-restore-refuse-days` for [N20](bugs/N20.md) restored first, which removed its trigger: a second reader saw it pass on 2.0.0, which has the bug.
+That reader's version keeps the order, and adds `--no-backup` when `abandon-day` is refused. It fails on 2.0.0 and passes now.

@@ -12,8 +12,12 @@ missed their intervals on each of five kinds of day, where 1,500 to 2,400 had. V
 
 **Cost.** Lower ends are further down: with [A29](A29.md), an ordinary day's intervals reach up to 3 points further. A look-up reads 16 activity levels, not 6.
 
-**Left.** Fixed caps count no activity, and a rollup's refusals are not in it. Nor is it counted by region, so bots in one region are judged by everyone's share. There only the tiers' rule holds.
+**Where activity does not show them.** Fixed caps count no activity, and a rollup's refusals are not in it. There the lower end allows for all that a tenth of the listeners could have put into every tier.
+A region's lower ends allow for as much, up to what it has lost beyond everyone. With 1% to 2.5% bots under fixed caps, no reading missed on twelve draws, where 72% to 90% had. Rollups take the same code, and have no test of their own.
+The intervals of fixed caps are wider by up to 0.2 of the count where most is refused, and by 0.02 on an ordinary day.
+
+**Left.** The values themselves are still too high, within their intervals.
 
 **Failed attempt.** Granting the points all that pacing could have refused left 40% of the readings just outside, and changed nothing on generated days, whose repeats cost more points.
 
-**Test.** `EstimateErrorsTest.someBotsLeaveTheOtherKeysInTheirIntervals`; its twin under fixed caps is expected to fail.
+**Test.** `EstimateErrorsTest.someBotsLeaveTheOtherKeysInTheirIntervals`, and `someBotsLeaveTheOtherKeysInTheirIntervalsWhereActivityDoesNotShowThem`, which fails without the second part.
