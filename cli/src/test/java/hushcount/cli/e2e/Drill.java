@@ -212,8 +212,11 @@ final class Drill implements AutoCloseable {
     /** Returns the plays that were counted. */
     List<Play> send(int count) {
         List<Play> plays = plays(count);
+        int undecided = tally.undecided();
         List<String> statuses = tally.post(api(Role.INGEST), plays);
-        // A request that a slow node answered with 503 is sent again, and all of it may have counted.
+        if (tally.undecided() == undecided) {
+            assertThat(statuses).contains("counted");
+        }
         assertThat(statuses).containsAnyOf("counted", "duplicate").isSubsetOf("counted", "duplicate", "capped");
         return IntStream.range(0, count)
                 .filter(i -> !statuses.get(i).equals("capped"))
