@@ -58,6 +58,9 @@ public final class Estimator {
     /** In standard deviations. A group is taken for heavier than everyone on slight evidence, since that only widens intervals. */
     private static final double HEAVIER = 1;
 
+    /** Ordinary groups' estimates differ by this share from what everyone's ratio would give. */
+    private static final double USUAL_SURPLUS = 0.1;
+
     /** Listeners run out of points, so the last minutes' ratio is up to about this many times that of the day so far. */
     private static final double LATE_OVER_DAY = 6;
 
@@ -455,14 +458,14 @@ public final class Estimator {
         return ofAll == null || (versions.withholdsGuesses() && surplusOverEveryone(minute) > 0);
     }
 
-    /** How far the group's ratio surely lies above everyone's. */
+    /** How far the group's ratio surely lies above everyone's; 0 if it would hardly move an estimate. */
     private double surplusOverEveryone(int minute) {
-        return ofAll == null
-                ? 0
-                : Math.max(
-                        0,
-                        tallies.through(anchor(minute)).lowestRatio(HEAVIER)
-                                - ofAll.shares(minute).trend.ratio());
+        if (ofAll == null) {
+            return 0;
+        }
+        double everyones = ofAll.shares(minute).trend.ratio();
+        double surplus = tallies.through(anchor(minute)).lowestRatio(HEAVIER) - everyones;
+        return surplus > USUAL_SURPLUS * (1 + everyones) ? surplus : 0;
     }
 
     private double ownUnmeasuredRatio(int since, int minute) {
