@@ -7,6 +7,11 @@ import static hushcount.server.counter.CounterCluster.SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
@@ -39,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test begins with three copies that have published the minutes before 23:50 of a day. */
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
+    private static final List<String> NODES = List.of("n1", "n2", "n3");
     private static final int EVENING = MIDNIGHT + 1430;
     private static final int MORNING = MIDNIGHT + 1445;
 
@@ -63,8 +69,8 @@ class RecoveryTest {
     @Test
     void allNodesStopBeforeTheirCheckpointsAndReplayTheLedgers() {
         cluster.play(30);
-        List.of("n1", "n2", "n3").forEach(cluster::stop);
-        List.of("n1", "n2", "n3").forEach(cluster::start);
+        NODES.forEach(cluster::stop);
+        NODES.forEach(cluster::start);
         cluster.playThrough(MORNING);
         new Expect(cluster, DAY).everySeries();
     }
@@ -175,6 +181,67 @@ class RecoveryTest {
         cluster.playThrough(EVENING);
         cluster.awaitWhole();
         expectOnlyFrom("n1", DAY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void logsThatNoCopyCouldReadAtItsStartAreTakenBack(boolean firstMinuteIsCountedAgain) throws IOException {
+        cluster.awaitWhole();
+        List<Path> logs = stopAndGarbleLogs(DAY);
+        int offered = firstMinuteIsCountedAgain ? EVENING - 20 : 0;
+        NODES.forEach(node -> cluster.start(
+                node,
+                (from, shards) -> from.openMinute() > offered && from.openMinute() < EVENING
+                        ? CompletableFuture.completedFuture(DeadEnd.TRIMMED)
+                        : cluster.ledgers.pull(from, shards)));
+        await("no copy can go on", () -> NODES.stream().allMatch(node -> troubles(node).contains("no node has")));
+        if (firstMinuteIsCountedAgain) {
+            await(
+                    "the first minute is saved again",
+                    () -> NODES.stream()
+                            .allMatch(node -> cluster.service(node).report().getFirst().durableMinute() == offered));
+        }
+        mend(logs);
+        cluster.playThrough(EVENING);
+        new Expect(cluster, DAY).everySeries();
+        cluster.awaitWhole();
+        await(
+                "nothing stays aside",
+                () -> NODES.stream().noneMatch(node -> Files.exists(cluster.file(node, 0, DAY, "aside"))));
+    }
+
+    @Test
+    void aClosedDaysLogThatNoCopyCouldReadIsTakenBack() throws IOException {
+        for (String node : NODES) {
+            // In the way of the archive's draft, until the next start.
+            Files.createDirectories(cluster.file(node, 0, DAY, "log").resolveSibling("scratch-draft/blocker"));
+        }
+        cluster.playThrough(MORNING);
+        cluster.trim();
+        List<Path> logs = stopAndGarbleLogs(DAY);
+        NODES.forEach(cluster::start);
+        cluster.playThrough(MORNING + 1);
+        assertThat(cluster.service("n1").report().getFirst().complete()).isFalse();
+        mend(logs);
+        awaitArchives("n1", "n2", "n3");
+        new Expect(cluster, DAY).everySeries();
+    }
+
+    /** Of shard 0. Returns other names of the same files, which follow them wherever they are moved. */
+    private List<Path> stopAndGarbleLogs(int day) throws IOException {
+        List<Path> links = new ArrayList<>();
+        NODES.forEach(cluster::stop);
+        for (String node : NODES) {
+            links.add(Files.createLink(root.resolve(node + ".link"), cluster.file(node, 0, day, "log")));
+            flipByte(links.getLast(), 30);
+        }
+        return links;
+    }
+
+    private static void mend(List<Path> garbled) throws IOException {
+        for (Path log : garbled) {
+            flipByte(log, 30);
+        }
     }
 
     @Test
@@ -311,7 +378,7 @@ class RecoveryTest {
         Path archive = cluster.file("n1", 0, DAY, "archive");
         flipByte(archive, Files.size(archive) / 2);
         Path damaged = Files.copy(archive, root.resolve("damaged"));
-        List.of("n1", "n2", "n3").forEach(cluster::start);
+        NODES.forEach(cluster::start);
 
         await("the archive is replaced", () -> differ(archive, damaged));
         await("the disk is reported", () -> troubles("n1").contains("lacksDisk=true"));
@@ -350,7 +417,7 @@ class RecoveryTest {
             cluster.stop(node);
             Files.delete(cluster.file(node, 2, DAY, "archive"));
         }
-        List.of("n1", "n2", "n3").forEach(cluster::start);
+        NODES.forEach(cluster::start);
         cluster.playThrough(MORNING + 1);
         var backups = cluster.service("n3").backups();
         assertThatThrownBy(() -> backups.restore(cluster.current(), DAY, 1, out -> out.write(backup)))

@@ -48,8 +48,16 @@ public final class Archivist {
     }
 
     public void repair(View view, int day, PeerFiles peers) throws IOException {
-        if (store.missingDays(view).contains(day)) {
+        if (!store.missingDays(view).contains(day)) {
+            return;
+        }
+        try {
             peers.repair(store, view, day);
+        } catch (IOException none) {
+            int last = view.newestOf(day).orElseThrow().proof().minute();
+            if (!store.takeBack(view, day, last - 1) || store.load(view, day).isEmpty()) {
+                throw none;
+            }
         }
     }
 

@@ -40,7 +40,7 @@ final class FileChecks {
     }
 
     /** A log that is behind the newest release is checked against it once the shard has caught up. */
-    static Commit checkLog(Path file, ShardStore store, View view) throws IOException {
+    static Commit checkLog(Path file, ShardStore store, View view, int pastMinute) throws IOException {
         try (DayLog log = new DayLog(file)) {
             log.recover();
             DayContents contents = log.contents();
@@ -48,6 +48,9 @@ final class FileChecks {
                 throw new DamageException("it holds no checkpoint of the shard");
             }
             Commit commit = contents.commit();
+            if (commit.lastSinceEpoch() <= pastMinute) {
+                throw new DamageException("it is not newer");
+            }
             boolean differs = view.newestOf(commit.identity().day())
                     .map(published -> Match.of(commit, published.proof()) == Match.DIFFERENT)
                     .orElse(false);

@@ -92,7 +92,7 @@ public final class PeerFiles {
                 file -> {
                     boolean isLog = file.toString().endsWith(".log");
                     Commit commit = isLog
-                            ? FileChecks.checkLog(file, store, view)
+                            ? FileChecks.checkLog(file, store, view, pastMinute)
                             : FileChecks.checkArchive(file, store.hasher, view);
                     if (commit.identity().shard() != store.shard() || commit.lastSinceEpoch() <= pastMinute) {
                         throw new DamageException("it is not the file that was offered");

@@ -156,7 +156,7 @@ public final class ShardCopy {
         }
         try {
             if (fetching) {
-                peers.fetchNewest(store, view, pastMinute);
+                fetch(view, peers, pastMinute);
             }
             resume(view, Recovery.start(store, view, peers), fetching);
         } catch (IOException | RuntimeException | InternalError | OutOfMemoryError e) {
@@ -225,6 +225,16 @@ public final class ShardCopy {
     /** Whether this copy will never count more of a day, nor load it again. */
     synchronized boolean isPast(int day) {
         return ordered == null && (counting != null || start != null) && day < Minutes.day(openMinute());
+    }
+
+    private void fetch(View view, PeerFiles peers, int pastMinute) throws IOException {
+        try {
+            peers.fetchNewest(store, view, pastMinute);
+        } catch (IOException none) {
+            if (faults.distrusted() || !store.takeBackNewest(view, pastMinute)) {
+                throw none;
+            }
+        }
     }
 
     private int openMinute() {

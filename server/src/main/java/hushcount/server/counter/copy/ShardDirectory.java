@@ -14,10 +14,21 @@ import java.util.regex.Pattern;
 
 /** One shard's files: {@code 2026-03-06.log} while a day is open, then {@code 2026-03-06.archive}. */
 public record ShardDirectory(Path root) {
-    private static final Pattern NAME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(log|archive)");
+    private static final Pattern NAME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(log|archive|aside)");
 
     Path log(int day) {
         return root.resolve(Minutes.formatDay(day) + ".log");
+    }
+
+    Path logSetAside(int day) {
+        return root.resolve(Minutes.formatDay(day) + ".aside");
+    }
+
+    /** Of two logs that could not be used, the longer stays. */
+    void setLogAside(int day) throws IOException {
+        if (!Files.exists(logSetAside(day)) || Files.size(logSetAside(day)) < Files.size(log(day))) {
+            Directories.move(log(day), logSetAside(day));
+        }
     }
 
     Path archive(int day) {
@@ -41,6 +52,10 @@ public record ShardDirectory(Path root) {
         return days("log");
     }
 
+    NavigableSet<Integer> logsSetAside() throws IOException {
+        return days("aside");
+    }
+
     NavigableSet<Integer> archives() throws IOException {
         return days("archive");
     }
@@ -48,12 +63,17 @@ public record ShardDirectory(Path root) {
     /** Puts a synced archive in place of anything else of its day. */
     void installArchive(Path file, int day) throws IOException {
         Directories.move(file, archive(day));
-        Files.deleteIfExists(log(day));
+        deleteLogs(day);
     }
 
     void deleteDay(int day) throws IOException {
-        Files.deleteIfExists(log(day));
+        deleteLogs(day);
         Directories.deleteTree(archive(day));
+    }
+
+    private void deleteLogs(int day) throws IOException {
+        Files.deleteIfExists(logSetAside(day));
+        Files.deleteIfExists(log(day));
     }
 
     /**
@@ -83,6 +103,7 @@ public record ShardDirectory(Path root) {
     private NavigableSet<Integer> allDays() throws IOException {
         NavigableSet<Integer> days = archives();
         days.addAll(logs());
+        days.addAll(logsSetAside());
         return days;
     }
 

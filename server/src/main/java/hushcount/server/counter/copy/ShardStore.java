@@ -49,6 +49,7 @@ public final class ShardStore implements AutoCloseable {
 
     private final int shard;
     private final Semaphore restoring;
+    private final UnusedLogs unusedLogs;
     private final Pages pages;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
@@ -73,6 +74,7 @@ public final class ShardStore implements AutoCloseable {
         this.pages = pages;
         this.openArchives = openArchives;
         directory.deleteScratch();
+        unusedLogs = new UnusedLogs(directory);
         archived.addAll(directory.archives());
     }
 
@@ -132,7 +134,7 @@ public final class ShardStore implements AutoCloseable {
     public synchronized void save(View view) throws IOException {
         for (LiveDay day : live.values()) {
             try {
-                day.save(view);
+                unusedLogs.save(day, view);
             } catch (DamageException | InternalError e) {
                 noteDamage(day.identity().day(), e);
             } catch (IOException e) {
@@ -338,6 +340,25 @@ public final class ShardStore implements AutoCloseable {
         Directories.move(file, directory.log(day));
     }
 
+    /** Puts in place, to be loaded, the newest of its own unused logs that is sound by now and reaches past a minute. */
+    synchronized boolean takeBackNewest(View view, int pastMinute) throws IOException {
+        for (int day : unusedLogs.days().reversed()) {
+            if (takeBack(view, day, pastMinute)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    synchronized boolean takeBack(View view, int day, int pastMinute) throws IOException {
+        Optional<Path> sound =
+                archived.contains(day) ? Optional.empty() : unusedLogs.sound(this, view, day, pastMinute);
+        if (sound.isPresent()) {
+            installLog(sound.get(), day);
+        }
+        return sound.isPresent();
+    }
+
     /** Puts a synced archive in place of anything else of its day. */
     synchronized void installArchive(Path file, int day) throws IOException {
         requireOpen();
@@ -354,7 +375,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     synchronized void deleteBefore(int firstRetainedDay) throws IOException {
-        NavigableSet<Integer> days = directory.logs();
+        NavigableSet<Integer> days = unusedLogs.days();
         days.addAll(archived);
         days.addAll(live.keySet());
         for (int day : days.headSet(firstRetainedDay)) {

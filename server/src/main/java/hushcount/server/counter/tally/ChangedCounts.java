@@ -40,6 +40,7 @@ final class ChangedCounts {
         long entry = entries.at(ordinal);
         long before = entries.count(entry);
         entries.setCount(entry, tag, fingerprint, before + delta);
+        entries.noteRise(ordinal, delta);
         long weight = Digests.weight(tag, fingerprint);
         content += weight * delta;
         changedSum += weight * (noteChange(ordinal) * before + delta);
@@ -117,6 +118,7 @@ final class ChangedCounts {
                 batch.left[left++] = i;
             } else {
                 Entries.setSmallCount(entry, tag, fingerprint, after);
+                entries.noteRise(batch.ordinals[i], deltas[i]);
                 long weight = Digests.weight(tag, fingerprint);
                 added += weight * deltas[i];
                 earlier += weight * (before & -noteChange(batch.ordinals[i]));
@@ -158,7 +160,11 @@ final class ChangedCounts {
         long sum = 0;
         if (keys.mayBePagedOut()) {
             entries.read(batch, counts);
+            int verified = 0;
             for (int i = 0; i < batch.size; i++) {
+                if (batch.ordinals[i] >= verified) {
+                    verified = entries.verifyPageOf(batch.ordinals[i]);
+                }
                 sum += Digests.weight(batch.tags[i], batch.fingerprints[i]) * counts[i];
             }
         } else {

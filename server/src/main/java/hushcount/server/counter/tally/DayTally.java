@@ -262,7 +262,7 @@ public final class DayTally implements AutoCloseable {
                         Kind.KEYS,
                         from - midnight,
                         through - midnight,
-                        keys.entries().ids(savedKeyCount, last.keyCount())),
+                        keys.ids(savedKeyCount, last.keyCount())),
                 sections,
                 new Commit(
                         identity,

@@ -24,6 +24,7 @@ final class Entries {
     private static final long MIXER = 0x9e37_79b9_7f4a_7c15L;
 
     private final Records records;
+    private final CountSums sums = new CountSums();
     private final Map<Long, Long> largeCounts = new HashMap<>();
 
     Entries(Pages.Lease pages) {
@@ -36,6 +37,7 @@ final class Entries {
 
     void reserve(int more) {
         records.reserve(more);
+        sums.makeRoomFor(records.size() + more);
     }
 
     /** Returns the ordinal of a new entry, with a count of 0. It must have been reserved. */
@@ -119,6 +121,16 @@ final class Entries {
             largeCounts.put(entry, count);
         }
         setSmallCount(entry, tag, fingerprint, Math.min(count, LARGE));
+    }
+
+    /** Must be told of every rise of a count. */
+    void noteRise(int ordinal, long delta) {
+        sums.add(ordinal, delta);
+    }
+
+    /** Throws if this entry's page of the disk is out of date. Returns the first ordinal of the next one. */
+    int verifyPageOf(int ordinal) {
+        return sums.verifyPageOf(ordinal, size(), each -> count(at(each)));
     }
 
     /** The {@link KeyId}s of a range of ordinals. */

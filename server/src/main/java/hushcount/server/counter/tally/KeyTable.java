@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.wire.ByteWriter;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
@@ -76,6 +77,7 @@ final class KeyTable implements AutoCloseable {
                 throw new DamageException("a key has two ordinals");
             }
             entries.setCount(entries.at(ordinal), batch.tags[i], batch.fingerprints[i], counts[i]);
+            entries.noteRise(ordinal, counts[i]);
         }
         noteSpilled(firstNew, keyCount);
     }
@@ -84,6 +86,15 @@ final class KeyTable implements AutoCloseable {
     KeyIndex index() {
         int known = entries.size();
         return key -> ordinalOf(key, known);
+    }
+
+    /** The {@link KeyId}s of a range of ordinals. */
+    ByteWriter ids(int from, int to) {
+        ByteWriter ids = entries.ids(from, to);
+        for (int ordinal = from; ordinal < to && mayBePagedOut(); ) {
+            ordinal = entries.verifyPageOf(ordinal);
+        }
+        return ids;
     }
 
     boolean mayBePagedOut() {

@@ -3,6 +3,7 @@ package hushcount.server.counter.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.BitSet;
 import hushcount.env.Environment;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyId;
@@ -148,6 +149,24 @@ class KeyTableTest {
                 KeyId key = id(number);
                 assertThatThrownBy(() -> table.index().ordinalOf(key)).isInstanceOf(DamageException.class);
             }
+        }
+    }
+
+    @Test
+    void aCountThatComesBackOutOfDateIsNeverWritten() {
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
+            int ordinal = intern(table, 0, 200_000)[199_990];
+            KeyId key = id(199_990);
+            ChangedCounts counts = new ChangedCounts(table);
+            NewestMinute minute = new NewestMinute(0, table.entries(), new BitSet());
+            counts.add(ordinal, key.tag(), key.fingerprint(), 700);
+            counts.run(minute, new RowBatch());
+            counts.clear();
+
+            table.entries().setCount(table.entries().at(ordinal), key.tag(), key.fingerprint(), 200);
+            counts.add(ordinal, key.tag(), key.fingerprint(), 1);
+            assertThatThrownBy(() -> counts.run(minute, new RowBatch())).isInstanceOf(DamageException.class);
+            assertThatThrownBy(() -> table.ids(ordinal, ordinal + 1)).isInstanceOf(DamageException.class);
         }
     }
 
