@@ -9,13 +9,13 @@ It was much the same before that fix. When the region listened like the rest, no
 **Cause,** from reading the code. A small region's refused share is drawn towards everyone's, and only everyone's tallies can raise its upper end (`Estimator.unmeasuredRatio`).
 And `Estimator.keyCapLosses` takes its listeners to play as much as everyone, so it assumes several times too many, and the hit seems far from the cap on one key.
 
-**Fix, in part.** Once a region's tallies lie a standard deviation above everyone's ratio, its upper ends allow for all that its own tallies leave open, and its listeners are taken to be fewer, and nearer their points.
+**Fix, in part.** Once a region's tallies lie a standard deviation above everyone's ratio, by enough to move its estimates by a tenth, its upper ends allow for all that its own tallies leave open, and its listeners are taken to be fewer, and nearer their points.
 On the node, the hit is now inside its interval in 6 readings and null in 16, and its change is null.
 
-**Cost.** Noise alone does that to a small region about one time in six. Its hit is then null more often: in 12% of the readings with 6,000 listeners like the rest, where it was 6%.
+**Cost.** Noise alone can do that to a small region. With 1,000 listeners like the rest, its hit is null in 7% of the readings, where it was 4%.
 
-**Left.** The tallies of a region of a thousand or two listeners are lost in their noise, and so are the first hours of a larger one. Its hit then looks like one that many listeners play once, which is [A14](A14.md).
+**Left.** The tallies of a region of a thousand or two listeners are lost in their noise, and so are the first hours of a larger one: with 6,000, the hit's change since 06:40 is shown in a ninth of the readings, and two fifths of those miss. Its hit then looks like one that many listeners play once, which is [A14](A14.md).
 
-**Failed attempt.** Without the margin of a deviation, such a hit still missed in 13% of its readings, and four in ten hits of ordinary small regions were null.
+**Failed attempts.** Without the tenth, those changes held better, but `RegionByRegionTest` found too many ordinary estimates null. Without the margin of a deviation, such a hit still missed in 13% of its readings, and four in ten hits of ordinary small regions were null.
 
 **Tests.** `EstimateErrorsTest.theKeysOfASmallRegionStayInTheirIntervalsHoweverMuchItPlays`, whose three heavier regions fail without the fix. `aHitOfATinyRegionOfHeavierListenersStaysInItsInterval` is expected to fail.

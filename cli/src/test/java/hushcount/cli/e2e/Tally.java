@@ -3,7 +3,6 @@ package hushcount.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import hushcount.cli.api.Api;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** Sends events, and works out from the acknowledgements alone what the counts must be. */

@@ -7,15 +7,11 @@ import static hushcount.server.counter.CounterCluster.SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.UnavailableException;
+import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.feed.DeltaFeed.Outcome;
 import hushcount.server.shuffle.outbox.Cursor;
@@ -28,8 +24,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -194,12 +192,15 @@ class RecoveryTest {
                 (from, shards) -> from.openMinute() > offered && from.openMinute() < EVENING
                         ? CompletableFuture.completedFuture(DeadEnd.TRIMMED)
                         : cluster.ledgers.pull(from, shards)));
-        await("no copy can go on", () -> NODES.stream().allMatch(node -> troubles(node).contains("no node has")));
+        await(
+                "no copy can go on",
+                () -> NODES.stream().allMatch(node -> troubles(node).contains("no node has")));
         if (firstMinuteIsCountedAgain) {
             await(
                     "the first minute is saved again",
                     () -> NODES.stream()
-                            .allMatch(node -> cluster.service(node).report().getFirst().durableMinute() == offered));
+                            .allMatch(node ->
+                                    cluster.service(node).report().getFirst().durableMinute() == offered));
         }
         mend(logs);
         cluster.playThrough(EVENING);

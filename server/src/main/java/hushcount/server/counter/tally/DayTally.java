@@ -258,11 +258,7 @@ public final class DayTally implements AutoCloseable {
                 .flatMap(minute -> minute.sections().stream())
                 .toList();
         return new Checkpoint(
-                Section.of(
-                        Kind.KEYS,
-                        from - midnight,
-                        through - midnight,
-                        keys.ids(savedKeyCount, last.keyCount())),
+                Section.of(Kind.KEYS, from - midnight, through - midnight, keys.ids(savedKeyCount, last.keyCount())),
                 sections,
                 new Commit(
                         identity,

@@ -1,10 +1,10 @@
 package hushcount.server.counter.tally;
 
-import hushcount.wire.ByteWriter;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Pages;
+import hushcount.wire.ByteWriter;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
