@@ -60,7 +60,7 @@ public record NodeReport(
      */
     public record Seal(long sum, List<Integer> children) {}
 
-    /** The sealed minutes from the view's {@code nextMinute} on, at most {@link CounterCopy#MOST_DIGESTS}. */
+    /** The sealed minutes from the view's {@code nextMinute} on, at most its {@code mostMinutesAtOnce}. */
     public record Seals(int firstMinute, List<Seal> minutes) {
         public static final Seals NONE = new Seals(0, List.of());
 
@@ -75,7 +75,7 @@ public record NodeReport(
      *
      * @param origin the first minute of the {@link Origin} that this copy follows
      * @param firstMinute the minute of the first digest: the view's {@code nextMinute}
-     * @param digests of the closed minutes from {@code firstMinute} on, at most {@link #MOST_DIGESTS}. A copy whose
+     * @param digests of the closed minutes from {@code firstMinute} on, at most the view's {@code mostMinutesAtOnce}. A copy whose
      *     digest differs from a published one reports none.
      * @param histories for the same minutes, a hash of the ledgers' chain heads. It is the same for every counter shard,
      *     so no release mixes two histories of one ledger.
@@ -102,8 +102,6 @@ public record NodeReport(
             boolean holdsUnknownDay,
             boolean lacksDisk,
             @Nullable String trouble) {
-        public static final int MOST_DIGESTS = 120;
-
         public boolean complete() {
             return current && lackedDays == 0;
         }

@@ -18,6 +18,7 @@ import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.server.shuffle.feed.FeedServer;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Progress;
 import hushcount.server.view.View;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
@@ -201,13 +202,14 @@ final class Copy implements FeedServer.Source, Load {
                 standing == null ? List.of() : standing.children(),
                 standing == null || view == null
                         ? Seals.NONE
-                        : seals(standing, view.progress().nextMinute()),
+                        : seals(standing, view.progress()),
                 machine.listenerBytes(),
                 trouble(status, memoryHasRoom));
     }
 
-    private Seals seals(Standing standing, int firstMinute) {
-        int end = Math.min(standing.openMinute(), firstMinute + NodeReport.CounterCopy.MOST_DIGESTS);
+    private Seals seals(Standing standing, Progress progress) {
+        int firstMinute = progress.nextMinute();
+        int end = Math.min(standing.openMinute(), firstMinute + progress.mostMinutesAtOnce());
         return outbox().sumsThrough(standing.openMinute() - 1)
                 .filter(_ -> end > firstMinute)
                 .map(sums -> new Seals(

@@ -28,6 +28,12 @@ public record Progress(
     public static final String UNCLAIMED_REASON =
             "This cluster has not been restored, nor told that this is its first start, so its tokens may be revoked ones.";
 
+    /** Every report of a node has this many minutes while releases are long withheld. */
+    public static final int MOST_MINUTES_AT_ONCE = 120;
+
+    /** Such a clock leaps by days, as in a replay, and each release waits for every counter's disk. */
+    private static final int MOST_MINUTES_AT_ONCE_ON_TEST_CLOCK = 720;
+
     public enum Hold {
         /** The controller's folders are copies, and the originals may have used any secret that they hold. */
         COPIED,
@@ -57,6 +63,11 @@ public record Progress(
     /** A counter's log takes nothing back, so the ledgers' history before this minute must stand. */
     public int firstUnagreedMinute() {
         return agreed == null ? nextMinute : agreed.minute() + 1;
+    }
+
+    /** How many minutes, from {@code nextMinute} on, the nodes report and one release may cover. */
+    public int mostMinutesAtOnce() {
+        return testClockMillis == 0 ? MOST_MINUTES_AT_ONCE : MOST_MINUTES_AT_ONCE_ON_TEST_CLOCK;
     }
 
     public Progress withAgreed(Publication next) {

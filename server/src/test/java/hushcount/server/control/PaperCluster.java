@@ -88,7 +88,7 @@ final class PaperCluster {
 
     /** What each copy of a ledger reports, from the next minute on. */
     Function<LedgerShard, List<Seal>> seals =
-            _ -> Collections.nCopies(CounterCopy.MOST_DIGESTS, new Seal(0, List.of()));
+            _ -> Collections.nCopies(state.progress().mostMinutesAtOnce(), new Seal(0, List.of()));
 
     int unsavedMinutes;
     /** The nodes have lost what they had in memory, and no ledger has applied its log again. */

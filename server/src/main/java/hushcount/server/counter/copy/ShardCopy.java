@@ -171,7 +171,7 @@ public final class ShardCopy {
                         || !followsLedgersOf(view)
                         || counting.compare(view) == Match.DIFFERENT
                 ? List.of()
-                : counting.get(tally -> tally.stamps(next, CounterCopy.MOST_DIGESTS));
+                : counting.get(tally -> tally.stamps(next, view.progress().mostMinutesAtOnce()));
         boolean current = ordered == null
                 && followsLedgersOf(view)
                 && !faults.distrusted()
@@ -307,7 +307,7 @@ public final class ShardCopy {
     }
 
     private void closeMinutes(View view, long mostUnsavedBytes) {
-        int last = view.progress().nextMinute() + CounterCopy.MOST_DIGESTS - 1;
+        int last = view.progress().nextMinute() + view.progress().mostMinutesAtOnce() - 1;
         long room = mostUnsavedBytes - store.unsavedBytes();
         Objects.requireNonNull(counting).change(tally -> {
             long limit = tally.unsavedBytes() + room;
