@@ -22,11 +22,9 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - Not run: the systemd unit, the alerts under Prometheus, `tls/http.pem`, `give-up` and zones.
 
 ## Clients and reads
-- Shown twice, on a busy machine: the script of R2 that moves a test clock on by a year gets no release within its 600 s, so it checks nothing. The cause was not traced; saving each release first ([L25](bugs/L25.md)) is the likely one.
 - Connectors with different `--where` in the default group; a registry's passing 401. A `--where` connector that has skipped all since its start, and whose offsets expire, may call records deleted that it did read.
 - `--until-end` when the topic is made again at the last commit. A number in a Protobuf `Struct` as an id may read `12345.0`. A change of 64 fields to 64 others.
-- Tops of 10,000 long keys reserve after they are fetched. Drafts of known keys from two terms may run at once. Readers of the newest minute may starve the planner's read of 22:55.
-- Shown: a ranking of 250,000 groups with names of 250 bytes gives 413 on a heap of 640 MiB, and an unread JSON member whose name has over 1,024 bytes makes its event invalid. No page says so.
+- Tops of 10,000 long keys reserve after they are fetched. Drafts of known keys from two terms may run at once.
 - The dashboard may read noise for a listed region that is typed in lower case and not in the top 1,000 rows.
 - A sum of an artist in all regions and her track in one adds both as given ([A45](bugs/A45.md)).
 
