@@ -264,7 +264,6 @@ A model that had not written them found these weaker than they had been.
 The first edit of the script `first-retention-makes-restore-refuse-days` for [N20](bugs/N20.md) restored first, which removed its trigger: a second reader saw it pass on 2.0.0, which has the bug.
 That reader's version keeps the order, and adds `--no-backup` when `abandon-day` is refused. It fails on 2.0.0 and passes now.
 
-
 ## Overloaded reads, and long names
 
 `ReadQueueTest` was written anew for the queue's new interface ([H21](bugs/H21.md)). It has ten nodes where it had one, with the same load and the same demands, but two reads where four showed the order of arrival.

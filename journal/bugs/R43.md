@@ -18,4 +18,6 @@ On the real clock it stays at 120, since every report has that many minutes whil
 | With bisection | 3.1 | 535 s |
 | With both | 1.3 | 220 s |
 
+The script of R2 then passed in 280 s.
+
 **Tests.** `ScheduleTest`, `LeapReleaseTest` and `LongReplayIT`.

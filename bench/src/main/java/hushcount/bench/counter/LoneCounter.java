@@ -117,7 +117,8 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         answer(List.of(), minute);
         while (controller.current().progress().nextMinute() <= minute) {
             int next = controller.current().progress().nextMinute();
-            int count = Math.min(minute + 1 - next, controller.current().progress().mostMinutesAtOnce());
+            int count =
+                    Math.min(minute + 1 - next, controller.current().progress().mostMinutesAtOnce());
             List<CounterCopy> copies = awaitCopies(copy -> copy.digests().size() == count);
             controller.show(viewOf(new Publication(
                     next + count - 1,

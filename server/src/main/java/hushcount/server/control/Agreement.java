@@ -25,7 +25,8 @@ final class Agreement {
      */
     static Optional<Publication> next(ControllerState state, NodeReports nodeReports) {
         int first = state.progress().nextMinute();
-        int last = Math.min(Minutes.lastOf(Minutes.day(first)), first + state.progress().mostMinutesAtOnce() - 1);
+        int last = Math.min(
+                Minutes.lastOf(Minutes.day(first)), first + state.progress().mostMinutesAtOnce() - 1);
         Optional<Publication> furthest = Optional.empty();
         for (int minute = first; minute <= last; minute++) {
             List<Claim> claims = ofAllShards(state, nodeReports, minute);

@@ -200,9 +200,7 @@ final class Copy implements FeedServer.Source, Load {
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
-                standing == null || view == null
-                        ? Seals.NONE
-                        : seals(standing, view.progress()),
+                standing == null || view == null ? Seals.NONE : seals(standing, view.progress()),
                 machine.listenerBytes(),
                 trouble(status, memoryHasRoom));
     }
