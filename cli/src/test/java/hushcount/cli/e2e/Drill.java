@@ -45,6 +45,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import hushcount.server.raft.LogsOnDisk;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** A test cluster under faults, with a record of what it acknowledged and what it published. */
@@ -415,6 +417,20 @@ final class Drill implements AutoCloseable {
                         status -> status.withheld() != null
                                 && status.withheld().reason().contains(reason))
                 .withheld();
+    }
+
+    /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
+    void awaitEveryCopy() {
+        Map<String, Long> furthest =
+                lastIndexes().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+        await(
+                "every copy's log",
+                () -> lastIndexes().allMatch(copy -> copy.getValue() >= furthest.getOrDefault(copy.getKey(), 0L)));
+    }
+
+    private Stream<Map.Entry<String, Long>> lastIndexes() {
+        return running().stream()
+                .flatMap(node -> LogsOnDisk.lastIndexes(node.directory().data()).entrySet().stream());
     }
 
     void awaitSettled() {

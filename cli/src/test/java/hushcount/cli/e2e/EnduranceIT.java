@@ -4,15 +4,10 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalNode;
-import hushcount.cli.setup.ClusterDirectory;
 import hushcount.fixtures.Lengthy;
-import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
 import hushcount.server.store.Directories;
-import hushcount.wire.ByteWriter;
-import hushcount.wire.SipHash;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +15,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -57,9 +51,6 @@ class EnduranceIT {
     void listenersLeaveTheDisksOnTimeAndUsageStaysLevel() throws Exception {
         try (Drill drill = new Drill(work, 3, Drill.EXACT + "retention.days = 1", START)) {
             LocalNode node = drill.node("n1");
-            Genesis.HashKey key = ClusterDirectory.readConfig(node.directory().config())
-                    .genesis()
-                    .listenerKey();
             List<String> firstSecrets = new ArrayList<>();
             drill.await("a secret on a disk", () -> firstSecrets.addAll(secretsOnDisk(drill)));
             List<Usage> usage = new ArrayList<>();
@@ -72,9 +63,9 @@ class EnduranceIT {
                     drill.publishUntil(
                             Collections.min(List.of(midnight, drill.now().plus(Duration.ofHours(4)))));
                 }
-                assertThat(isOnDisk(drill, key, once)).isTrue();
+                assertThat(DiskSearch.findsListeners(drill.cluster.nodes(), once)).isTrue();
                 drill.publishUntil(midnight.plus(PAST_LATENESS));
-                drill.await("erasure", () -> !isOnDisk(drill, key, once));
+                drill.await("erasure", () -> !DiskSearch.findsListeners(drill.cluster.nodes(), once));
                 drill.await("archives", () -> drill.metric(node, "counter_keys") == 0);
                 drill.awaitCheckpoints();
                 usage.add(usageOf(drill, node));
@@ -94,36 +85,8 @@ class EnduranceIT {
         }
     }
 
-    private static boolean isOnDisk(Drill drill, Genesis.HashKey key, List<Play> plays) {
-        List<String> hashes =
-                plays.stream().map(play -> listenerHash(key, play.user())).toList();
-        return !find(drill, text -> hashes.stream().filter(text::contains)).isEmpty();
-    }
-
     private static List<String> secretsOnDisk(Drill drill) {
-        return find(drill, text -> SECRET.matcher(text).results().map(MatchResult::group));
-    }
-
-    private static List<String> find(Drill drill, Function<String, Stream<String>> inFile) {
-        try {
-            List<String> found = new ArrayList<>();
-            for (Path file : Directories.filesUnder(drill.cluster.directory().resolve("nodes"))) {
-                if (!file.endsWith("lock")) {
-                    inFile.apply(Files.readString(file, StandardCharsets.ISO_8859_1))
-                            .forEach(found::add);
-                }
-            }
-            return found;
-        } catch (IOException changedMeanwhile) {
-            return find(drill, inFile);
-        }
-    }
-
-    private static String listenerHash(Genesis.HashKey key, String user) {
-        byte[] name = user.getBytes(StandardCharsets.UTF_8);
-        long[] hash = new long[2];
-        SipHash.hash128(key.k0(), key.k1(), name, 0, name.length, hash);
-        return new String(new ByteWriter().writeLong(hash[0]).toByteArray(), StandardCharsets.ISO_8859_1);
+        return DiskSearch.find(drill.cluster.nodes(), text -> SECRET.matcher(text).results().map(MatchResult::group));
     }
 
     private static Usage usageOf(Drill drill, LocalNode node) {

@@ -9,7 +9,6 @@ import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
-import hushcount.server.raft.LogsOnDisk;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +54,7 @@ class LostLedgerIT {
     void survivorsOfTwoDeadNodesGoOnWithTheirIdsAndCaps() {
         List<Play> counted = drill.playMinute();
         assertThatThrownBy(() -> declareLost(1, "n3")).hasMessageContaining("has a leader");
-        awaitEveryCopy();
+        drill.awaitEveryCopy();
         drill.node("n1").kill();
         drill.node("n2").kill();
         drill.pushClock(drill.now().plus(ofMinutes(1)));
@@ -93,7 +91,7 @@ class LostLedgerIT {
     void anEmptiedCopyIsRefusedAndARestartedOneProvesItself(boolean countersSaved) throws Exception {
         List<Play> counted = drill.playMinute();
         drill.awaitCheckpoints();
-        awaitEveryCopy();
+        drill.awaitEveryCopy();
         drill.restartAll(node -> {
             if (Set.of("n1", "n2").contains(node.id())) {
                 node.wipe();
@@ -140,20 +138,6 @@ class LostLedgerIT {
         assertThat(drill.awaitWithheld("not sealed").shards()).containsExactly("ledger 1");
         drill.abandonToday();
         drill.assertUnchanged();
-    }
-
-    /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
-    private void awaitEveryCopy() {
-        Map<String, Long> furthest =
-                lastIndexes().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
-        drill.await(
-                "every copy's log",
-                () -> lastIndexes().allMatch(copy -> copy.getValue() >= furthest.getOrDefault(copy.getKey(), 0L)));
-    }
-
-    private Stream<Map.Entry<String, Long>> lastIndexes() {
-        return drill.running().stream()
-                .flatMap(node -> LogsOnDisk.lastIndexes(node.directory().data()).entrySet().stream());
     }
 
     /** Moves the clock, and waits until only the shards with two emptied copies are stuck. */

@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
-import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
-import hushcount.fixtures.Prerequisite;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -20,7 +17,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +30,7 @@ class WrongClockIT {
 
     @Test
     void clocksThatAreWrongByADayOrBySecondsCloseNothingEarlyAndReopenNothing() throws Exception {
-        requireFaketime();
+        Faketime.require();
         Tally tally = new Tally();
         Map<Map<String, ?>, JsonNode> answers = new HashMap<>();
         try (LocalCluster cluster = LocalCluster.builder(work)
@@ -77,7 +73,7 @@ class WrongClockIT {
     /** Ten years are past the certificates' end. */
     @Test
     void nodesThatRestartFarAheadJoinAndKeepTheTimeOfTheOneThatRan() throws Exception {
-        requireFaketime();
+        Faketime.require();
         try (LocalCluster cluster =
                 LocalCluster.builder(work).javaOptions(LocalCluster.QUICK_START).start()) {
             restart(cluster, cluster.nodes().get(0), "+10y");
@@ -91,35 +87,13 @@ class WrongClockIT {
         }
     }
 
-    private static void requireFaketime() throws IOException, InterruptedException {
-        Prerequisite.require(
-                new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "faketime");
-    }
-
     private static JsonNode sum(Api analyst, Map<String, ?> question) {
         return analyst.query("/v1/counts", question).require().required("sum");
     }
 
     private static void restart(LocalCluster cluster, LocalNode node, String offset) throws IOException {
         node.stop();
-        ProcessBuilder builder = new ProcessBuilder(
-                Stream.concat(Stream.of("faketime", "-m", "--exclude-monotonic", "-f", offset), node.command().stream())
-                        .toList());
-        // Without this, the library makes every timed wait of the JVM return at once.
-        builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
-        builder.redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()))
-                .start();
-        assertThat(Eventually.holdsWithin(Cli.PATIENCE, () -> isReady(cluster.api(node, Role.OPERATOR))))
-                .as(node::logTail)
-                .isTrue();
-    }
-
-    private static boolean isReady(Api node) {
-        try {
-            return node.get("/readyz").status() == 200;
-        } catch (Failure starting) {
-            return false;
-        }
+        Faketime.start(node, offset);
+        Faketime.awaitReady(cluster, node);
     }
 }

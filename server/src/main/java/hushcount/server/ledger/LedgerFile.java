@@ -9,6 +9,8 @@ import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import hushcount.server.store.Scratch;
 import java.io.IOException;
+import hushcount.server.ledger.state.Standing;
+import hushcount.wire.ByteReader;
 import java.nio.file.Path;
 
 /** The file of a snapshot or a {@link Seed}: the records from which a {@link Rebuild} makes a ledger. */
@@ -26,14 +28,25 @@ final class LedgerFile implements AutoCloseable {
     }
 
     static Ledger read(Genesis genesis, Scratch scratch, Path file) throws IOException {
-        boolean formatOne = ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE);
-        try (var in = new ChecksummedInput(file, formatOne ? IN_FORMAT_ONE : FORMAT);
-                var rebuild = new Rebuild(genesis, scratch, formatOne)) {
+        FileFormat format = formatOf(file);
+        try (var in = new ChecksummedInput(file, format);
+                var rebuild = new Rebuild(genesis, scratch, format.equals(IN_FORMAT_ONE))) {
             while (in.hasMore()) {
                 rebuild.add(in.readSized());
             }
             return rebuild.take();
         }
+    }
+
+    /** Reads only the first record. A seed's is its parent's, from shortly before the split. */
+    static Standing standingIn(Path file) throws IOException {
+        try (var in = new ChecksummedInput(file, formatOf(file))) {
+            return Standing.readFrom(new ByteReader(in.readSized()));
+        }
+    }
+
+    private static FileFormat formatOf(Path file) throws IOException {
+        return ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE) ? IN_FORMAT_ONE : FORMAT;
     }
 
     void add(byte[] record) throws IOException {

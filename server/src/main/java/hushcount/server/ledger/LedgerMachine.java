@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import hushcount.formats.Minutes;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
@@ -66,6 +67,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private final Surroundings surroundings;
     private final Outbox outbox;
+    /** Takes a fold's rows, which no counter may see. */
+    private final Outbox foldedRows;
     /** Fair, so that entries and the pieces of a snapshot take turns. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -81,6 +84,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private volatile long archivedBytes;
     private volatile long heldArchiveBytes;
     private volatile long fenceFloor;
+    private volatile int firstKeptDay;
     private volatile boolean storesOnly;
     /** Without the archived ids, since what those need depends on the disk. */
     private volatile long putOffBytes;
@@ -107,6 +111,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.scratch = scratch;
         this.surroundings = surroundings;
         this.outbox = new Outbox(env, directory.resolve("outbox"));
+        this.foldedRows = new Outbox(env, directory.resolve("fold"));
         this.halves = new SplitCopier(genesis, scratch, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
@@ -247,14 +252,65 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     public void reset() throws IOException {
         try (var _ = takeTurn()) {
             close();
-            for (Origin.Shard first : origin.shards()) {
-                if (first.id() == shard) {
-                    ledger = Ledger.empty(genesis, scratch, origin, first);
-                    outbox.restart(ledger.end(), null);
-                    publish(ledger);
-                }
+            ledger = firstState().orElse(null);
+            if (ledger != null) {
+                outbox.restart(ledger.end(), null);
+                publish(ledger);
             }
         }
+    }
+
+    /** See {@link Horizon#firstKeptDay}. */
+    void keepFrom(int day) {
+        firstKeptDay = day;
+    }
+
+    @Override
+    public boolean holdsOverdue(Optional<Path> snapshot) throws IOException {
+        int day = firstKeptDay;
+        return Minutes.day(origin.firstMinute()) < day
+                && (snapshot.isEmpty() || LedgerFile.standingIn(stateFile(snapshot.get())).firstKeptDay() < day);
+    }
+
+    /** The outbox stays, since its rows are committed and counters may still need them. */
+    @Override
+    public void fold(Optional<Path> snapshot, Entries entries, Path into) throws IOException {
+        if (!mayLoad(snapshot)) {
+            throw new IOException("it lacks the memory to erase its listeners");
+        }
+        List<Integer> seeded;
+        try (var _ = takeTurn()) {
+            seeded = ledger == null ? List.of() : ledger.standing().children();
+            dropLedger();
+        }
+        try (Ledger folded = snapshot.isPresent() ? load(snapshot.get()) : firstState().orElseThrow();
+                Outbox rows = foldedRows) {
+            rows.restart(folded.end(), snapshot.orElse(null));
+            entries.forEach(entry -> {
+                Ledger.Effects effects = folded.apply(Entry.decode(entry));
+                try (Ledger.Split split = effects.split()) {
+                    if (split != null && !seeded.contains(split.child())) {
+                        throw new IOException("it cannot erase its listeners, since its log holds an unfinished split");
+                    }
+                }
+                for (Chunk chunk : effects.chunks()) {
+                    rows.append(chunk);
+                }
+            });
+            folded.forgetBefore(firstKeptDay);
+            var _ = rows.linkInto(into);
+            write(folded.image(), into);
+            ArchivedBytes.write(into, folded.archivedBytes());
+        } finally {
+            endLoad();
+        }
+    }
+
+    private Optional<Ledger> firstState() {
+        return origin.shards().stream()
+                .filter(first -> first.id() == shard)
+                .findFirst()
+                .map(first -> Ledger.empty(genesis, scratch, origin, first));
     }
 
     void setStoresOnly(boolean storesOnly) {
@@ -350,18 +406,22 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private void dropState() throws IOException {
         try (var _ = takeTurn()) {
-            standing = null;
-            listenerBytes = 0;
-            archivedBytes = 0;
-            heldArchiveBytes = 0;
-            dropUnfinished();
-            halves.dropLeaving();
-            if (ledger != null) {
-                ledger.close();
-                ledger = null;
-            }
+            dropLedger();
             outbox.close();
             Directories.deleteTree(directory);
+        }
+    }
+
+    private void dropLedger() throws IOException {
+        standing = null;
+        listenerBytes = 0;
+        archivedBytes = 0;
+        heldArchiveBytes = 0;
+        dropUnfinished();
+        halves.dropLeaving();
+        if (ledger != null) {
+            ledger.close();
+            ledger = null;
         }
     }
 

@@ -48,6 +48,7 @@ public final class LedgerService implements AutoCloseable {
     private final Environment env;
     private final ClusterView cluster;
     private final Lease lease;
+    private final Horizon horizon;
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
@@ -80,6 +81,7 @@ public final class LedgerService implements AutoCloseable {
         this.env = env;
         this.cluster = cluster;
         lease = new Lease(env);
+        horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
@@ -205,6 +207,7 @@ public final class LedgerService implements AutoCloseable {
         }
         leads.follow(view);
         for (Copy copy : copies.values()) {
+            copy.machine.keepFrom(horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
             // The next one is due only after more log, for which a disk that the rows have filled has no room.

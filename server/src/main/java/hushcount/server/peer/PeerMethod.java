@@ -29,6 +29,8 @@ public final class PeerMethod {
 
     /** To a group's leader, from a member that is about to stop while another is silent. */
     public static final int RAFT_SHRINK = 18;
+    /** From a replica that has erased without a leader, and seeks its way back. */
+    public static final int RAFT_FOLD = 29;
     /** The operator's word that some nodes are dead. It needs no controller. */
     public static final int DECLARE_DEAD = 17;
     /** The operator's word that a node's folder was moved, and is no old copy. */

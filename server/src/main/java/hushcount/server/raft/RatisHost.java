@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import hushcount.server.peer.PeerMethod;
 import java.util.stream.Stream;
 
 /** The Raft replicas of one node, each in a subdirectory named for its group. */
@@ -58,6 +59,7 @@ public final class RatisHost implements RaftHost {
                     method.number,
                     request -> replica(GroupLink.groupOf(request)).handle(method, request));
         }
+        peers.register(PeerMethod.RAFT_FOLD, request -> replica(GroupLink.groupOf(request)).answerFolded(request));
         Detour.serve(peers, tuning);
         copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
     }

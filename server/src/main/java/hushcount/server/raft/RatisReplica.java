@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** A replica as its owner and the other nodes see it, whether or not Ratis is running it at the moment. */
@@ -42,7 +43,7 @@ final class RatisReplica implements Replica {
         this.parts = parts;
         this.metrics = metrics;
         this.fetcher = new SnapshotFetcher(copier, parts.link().groupId(), parts.files(), machine);
-        this.supervisor = new Supervisor(parts, machine, view, new SnapshotIntake(parts, fetcher), metrics);
+        this.supervisor = new Supervisor(parts, machine, view, fetcher, metrics);
         GroupLink link = parts.link();
         this.voters =
                 new Voters(Environment.SYSTEM, link.self(), link.groupId(), link.tuning(), link::standing, new Voter());
@@ -182,6 +183,24 @@ final class RatisReplica implements Replica {
             parts.pool().execute(() -> replaceIfRotten(snapshot));
         }
         return FileCopier.Offer.wholeDirectory(snapshot);
+    }
+
+    /** Answers a replica that has folded, whether this one runs or not. Does not block. */
+    CompletableFuture<byte[]> answerFolded(byte[] request) {
+        if (!requests.tryAcquire()) {
+            return CompletableFuture.failedFuture(new IOException("the replica does not answer: it is stuck"));
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return supervisor.election().answer(FoldReport.Question.decode(request)).encode();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    } finally {
+                        requests.release();
+                    }
+                },
+                parts.pool());
     }
 
     private void replaceIfRotten(Path snapshot) {

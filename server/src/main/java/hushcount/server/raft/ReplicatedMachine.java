@@ -60,6 +60,29 @@ public interface ReplicatedMachine {
         reset();
     }
 
+    /** Whether that snapshot, or the first state, is from before an erasure whose time has come. May overlap other calls. */
+    default boolean holdsOverdue(Optional<Path> snapshot) throws IOException {
+        return false;
+    }
+
+    /**
+     * Drops all state. Then writes, as a snapshot, the state that the entries lead to from the given one, less what is
+     * overdue. They may never be committed, so nothing else may come of them.
+     */
+    default void fold(Optional<Path> snapshot, Entries entries, Path directory) throws IOException {
+        throw new UnsupportedOperationException("nothing in this machine is ever overdue");
+    }
+
+    @FunctionalInterface
+    interface Entries {
+        void forEach(Taker taker) throws IOException;
+
+        @FunctionalInterface
+        interface Taker {
+            void accept(byte[] entry) throws IOException;
+        }
+    }
+
     /** The part of a snapshot that is written on another thread while entries are applied. It ends before any restore. */
     @FunctionalInterface
     interface Remainder {

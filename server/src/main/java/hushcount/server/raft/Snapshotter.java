@@ -168,7 +168,7 @@ final class Snapshotter {
     }
 
     /** One that cannot fit would fill the disk under every group. Small files are mostly links. */
-    private boolean mayFit() {
+    boolean mayFit() {
         return usableBytes() > largestFileBytes * 3 / 2;
     }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that lists the number at the start of each entry, and answers with its place in the list. */
@@ -21,6 +22,9 @@ final class NumberList implements ReplicatedMachine {
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean storesOnly;
     volatile boolean failsReads;
+    /** Until the next fold. */
+    volatile boolean overdue;
+
     volatile @Nullable Thread restoring;
     volatile Remainder beforeWriting = Remainder.NONE;
     volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
@@ -83,6 +87,23 @@ final class NumberList implements ReplicatedMachine {
             reset();
             numbers.addAll(restored);
         }
+    }
+
+    @Override
+    public boolean holdsOverdue(Optional<Path> snapshot) {
+        return overdue;
+    }
+
+    @Override
+    public void fold(Optional<Path> snapshot, Entries entries, Path directory) throws IOException {
+        reset();
+        var folded = new NumberList();
+        if (snapshot.isPresent()) {
+            folded.restore(snapshot.get());
+        }
+        entries.forEach(entry -> folded.apply(0, entry));
+        write(directory, folded.numbers());
+        overdue = false;
     }
 
     @Override

@@ -164,6 +164,15 @@ public final class Ledger implements AutoCloseable {
         return new Image(standing.with(standing.range().split(2).getLast(), standing.children()), outflow, fence, days);
     }
 
+    /**
+     * Forgets the earlier days' listeners without an entry, so the ledger no longer equals the other copies. Events of those
+     * days are late from now on, whatever time is logged next, since their caps are gone.
+     */
+    public void forgetBefore(int day) {
+        standing = standing.forgettingBefore(day);
+        days.forgetBefore(day);
+    }
+
     public Effects apply(Entry entry) {
         Standing before = standing;
         standing = before.after(entry);

@@ -62,7 +62,7 @@ public record Standing(
         return horizonMillis > 0 && later.firstKeptDay() > firstKeptDay();
     }
 
-    int firstKeptDay() {
+    public int firstKeptDay() {
         return Minutes.day(Minutes.of(horizonMillis));
     }
 
@@ -95,6 +95,11 @@ public record Standing(
         return new Standing(range, open, time, horizon, List.copyOf(known), children);
     }
 
+    Standing forgettingBefore(int day) {
+        long horizon = Math.max(horizonMillis, Minutes.startMillis(Minutes.firstOf(day)));
+        return new Standing(range, openMinute, timeMillis, horizon, rules, children);
+    }
+
     Standing with(HashRange newRange, List<Integer> newChildren) {
         return new Standing(newRange, openMinute, timeMillis, horizonMillis, rules, newChildren);
     }
@@ -107,7 +112,7 @@ public record Standing(
         children.forEach(out::writeVarint);
     }
 
-    static Standing readFrom(ByteReader in) {
+    public static Standing readFrom(ByteReader in) {
         return new Standing(
                 new HashRange(in.readLong(), in.readLong()),
                 in.readInt(),

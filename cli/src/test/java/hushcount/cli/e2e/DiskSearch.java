@@ -1,0 +1,56 @@
+package hushcount.cli.e2e;
+
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.identity.Genesis;
+import hushcount.server.store.Directories;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.SipHash;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Reads every file of some nodes. */
+final class DiskSearch {
+    private DiskSearch() {}
+
+    static boolean findsListeners(List<LocalNode> nodes, List<Play> plays) {
+        Genesis.HashKey key = listenerKey(nodes.getFirst());
+        List<String> hashes =
+                plays.stream().map(play -> listenerHash(key, play.user())).toList();
+        return !find(nodes, text -> hashes.stream().filter(text::contains)).isEmpty();
+    }
+
+    static List<String> find(List<LocalNode> nodes, Function<String, Stream<String>> inFile) {
+        try {
+            List<String> found = new ArrayList<>();
+            for (LocalNode node : nodes) {
+                for (Path file : Directories.filesUnder(node.directory().root())) {
+                    if (!file.endsWith("lock")) {
+                        inFile.apply(Files.readString(file, StandardCharsets.ISO_8859_1))
+                                .forEach(found::add);
+                    }
+                }
+            }
+            return found;
+        } catch (IOException changedMeanwhile) {
+            return find(nodes, inFile);
+        }
+    }
+
+    private static Genesis.HashKey listenerKey(LocalNode node) {
+        return ClusterDirectory.readConfig(node.directory().config()).genesis().listenerKey();
+    }
+
+    private static String listenerHash(Genesis.HashKey key, String user) {
+        byte[] name = user.getBytes(StandardCharsets.UTF_8);
+        long[] hash = new long[2];
+        SipHash.hash128(key.k0(), key.k1(), name, 0, name.length, hash);
+        return new String(new ByteWriter().writeLong(hash[0]).toByteArray(), StandardCharsets.ISO_8859_1);
+    }
+}
