@@ -229,11 +229,7 @@ final class Gate {
 
     /** Returns whether the gate has opened just now. Blocks. */
     boolean advance(Supplier<ReplicaStanding> own, Supplier<TermIndex> synced, GroupView view) throws IOException {
-        // Retired files show as such only after a survey, which may follow the adoption.
-        boolean adopts = adoptionIsDue.getAndSet(false) || (adopted && floor == null);
-        if (adopts && (open || files.markState() == IntactMark.State.COPY)) {
-            vouch(view);
-        }
+        followAdoption(view);
         if (open) {
             return false;
         }
@@ -247,6 +243,19 @@ final class Gate {
             open = true;
         }
         return open;
+    }
+
+    void followAdoption(GroupView view) throws IOException {
+        // Retired files show as such only after a survey, which may follow the adoption.
+        boolean adopts = adoptionIsDue.getAndSet(false) || (adopted && floor == null);
+        if (adopts && (open || files.markState() == IntactMark.State.COPY)) {
+            vouch(view);
+        }
+    }
+
+    Set<String> declaredDead() {
+        Deaths deaths = declared;
+        return clock.nanoTime() - deaths.untilNanos() < 0 ? deaths.nodes() : Set.of();
     }
 
     private void vouch(GroupView view) throws IOException {
@@ -270,14 +279,13 @@ final class Gate {
                 .forEach(CompletableFuture::join);
     }
 
-    private boolean reachesFloor(TermIndex synced) {
+    boolean reachesFloor(TermIndex synced) {
         Floor known = floor;
         return known != null && synced.compareTo(known.last()) >= 0;
     }
 
     private void seekFloor(Supplier<ReplicaStanding> own, GroupView view) throws IOException {
-        Deaths deaths = declared;
-        Set<String> dead = clock.nanoTime() - deaths.untilNanos() < 0 ? deaths.nodes() : Set.of();
+        Set<String> dead = declaredDead();
         boolean votesMayCount =
                 clock.nanoTime() - startedNanos < tuning.voteTimeout().toNanos();
         Map<String, ReplicaStanding> answers = survey(own.get(), view, 0, this::askByEveryWay);

@@ -240,7 +240,7 @@ final class LogFiles {
     }
 
     /** -1 if the file is missing or unreadable to Ratis. */
-    private long readTerm() throws IOException {
+    long readTerm() throws IOException {
         var vote = new Properties();
         try (var input = DiskReads.open(directory.resolve(VOTE_FILE))) {
             vote.load(input);
@@ -251,8 +251,13 @@ final class LogFiles {
     }
 
     private void writeTerm(long term) throws IOException {
+        writeVote(term, "");
+    }
+
+    /** Ratis must not be running. */
+    void writeVote(long term, String candidate) throws IOException {
         Path draft = directory.resolve(VOTE_FILE + ".tmp");
-        Files.writeString(draft, "term=" + term + "\nvotedFor=\n");
+        Files.writeString(draft, "term=" + term + "\nvotedFor=" + candidate + "\n");
         Directories.sync(draft);
         Directories.move(draft, directory.resolve(VOTE_FILE));
     }

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * snapshot-N/        the state through entry N
+ * snapshot-N-fold-…  the same, of a replica that has erased without a leader; N may not be committed
  * UUID/current/      Ratis's log, term and vote
  * intact-N           the replica has caught up once, has noticed no loss since, and has synced N entries
  * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
@@ -260,6 +261,14 @@ final class ReplicaFiles {
         deleteOtherSnapshots();
     }
 
+    /** The new snapshot is later in Raft's order, but may have a lower index. */
+    void replaceFold(Path sealed) throws IOException {
+        long index = SnapshotLabel.readFrom(sealed).index();
+        mark.noteSynced(Math.min(index, label.index()));
+        adopt(sealed);
+        mark.noteSynced(index);
+    }
+
     private void useSnapshot(CheckedConsumer<Path, IOException> use) throws IOException {
         Path snapshot = snapshot().orElse(null);
         if (snapshot == null) {
@@ -340,8 +349,9 @@ final class ReplicaFiles {
 
     private Path snapshotAt(SnapshotLabel at) {
         // Padded, so that names sort as indexes do.
-        return directory.resolve(
-                SNAPSHOT + String.format(Locale.ROOT, "%019d", at.position().getIndex()));
+        String fold = at.isFold() ? "-fold-%019d-%09d" : "";
+        return directory.resolve(SNAPSHOT
+                + String.format(Locale.ROOT, "%019d" + fold, at.index(), at.position().getTerm(), at.folds()));
     }
 
     private Path erasingMark() {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -17,16 +18,17 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param membersEntry the last change of members up to there; the default instance before the first
  * @param erasureIndex where the latest snapshot stood that was taken to erase what came before it; -1 if none was
+ * @param folds 0 unless it is a {@linkplain Folding fold}; then how often it was folded at this position
  */
-record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasureIndex) {
+record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasureIndex, int folds) {
     static final SnapshotLabel NONE = new SnapshotLabel(ReplicaStanding.NOTHING, LogEntryProto.getDefaultInstance());
     static final SnapshotLabel SEED = new SnapshotLabel(TermIndex.valueOf(1, 0), LogEntryProto.getDefaultInstance());
 
-    private static final String NAME = ".label";
+    static final String NAME = ".label";
     private static final FileFormat FORMAT = new FileFormat("HCSL", 1);
 
     SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
-        this(position, membersEntry, -1);
+        this(position, membersEntry, -1, 0);
     }
 
     static SnapshotLabel readFrom(Path snapshot) throws IOException {
@@ -34,7 +36,8 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasur
             return new SnapshotLabel(
                     TermIndex.valueOf(input.readLong(), input.readLong()),
                     LogEntryProto.parseFrom(input.readSized()),
-                    input.hasMore() ? input.readLong() : -1);
+                    input.hasMore() ? input.readLong() : -1,
+ input.hasMore() ? (int) input.readLong() : 0);
         }
     }
 
@@ -57,11 +60,26 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasur
 
     SnapshotLabel after(LogEntryProto next) {
         return new SnapshotLabel(
-                TermIndex.valueOf(next), next.hasConfigurationEntry() ? next : membersEntry, erasureIndex);
+                TermIndex.valueOf(next), next.hasConfigurationEntry() ? next : membersEntry, erasureIndex, folds);
     }
 
     SnapshotLabel withErasureAt(long index) {
-        return new SnapshotLabel(position, membersEntry, index);
+        return new SnapshotLabel(position, membersEntry, index, folds);
+    }
+
+    SnapshotLabel foldedAt(TermIndex end, int times) {
+        return new SnapshotLabel(end, membersEntry, end.getIndex(), times);
+    }
+
+    boolean isFold() {
+        return folds > 0;
+    }
+
+    Membership members() {
+        var entry = membersEntry.getConfigurationEntry();
+        return new Membership(
+                Membership.ids(ProtoUtils.toRaftPeers(entry.getPeersList())),
+                Membership.ids(ProtoUtils.toRaftPeers(entry.getOldPeersList())));
     }
 
     /** Makes a written directory into a synced, checkable snapshot. */
@@ -71,6 +89,9 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasur
             output.writeLong(position.getIndex());
             output.writeSized(membersEntry.toByteArray());
             output.writeLong(erasureIndex);
+            if (isFold()) {
+                output.writeLong(folds);
+            }
             output.commitUnsynced();
         }
         Manifest.seal(snapshot);

@@ -36,6 +36,8 @@ final class Supervisor {
     private final ReplicaFiles files;
     private final ReplicatedMachine machine;
     private final SnapshotIntake intake;
+    private final Folding folding;
+    private final FoldElection election;
     private final RaftMetrics metrics;
     private final Testifier testifier;
     private final Thread thread;
@@ -47,12 +49,14 @@ final class Supervisor {
     private volatile String problem = "starting";
 
     Supervisor(
-            ReplicaParts parts, ReplicatedMachine machine, GroupView view, SnapshotIntake intake, RaftMetrics metrics) {
+            ReplicaParts parts, ReplicatedMachine machine, GroupView view, SnapshotFetcher fetcher, RaftMetrics metrics) {
         this.parts = parts;
         this.files = parts.files();
         this.machine = machine;
         this.view = view;
-        this.intake = intake;
+        this.intake = new SnapshotIntake(parts, fetcher);
+        this.folding = new Folding(parts, machine);
+        this.election = new FoldElection(parts, fetcher, folding);
         this.metrics = metrics;
         GroupLink link = parts.link();
         this.testifier = new Testifier(
@@ -81,6 +85,10 @@ final class Supervisor {
 
     Testifier testifier() {
         return testifier;
+    }
+
+    FoldElection election() {
+        return election;
     }
 
     /** Why there is no run. */
@@ -169,7 +177,18 @@ final class Supervisor {
         if (order != null) {
             obey(order);
         }
-        RatisRun current = run == null ? startRun() : run;
+        if (run == null && !election.isUnderWay()) {
+            startRun();
+        }
+        RatisRun current = run;
+        if (folding.isDue(current)) {
+            fold();
+            return;
+        }
+        if (current == null) {
+            problem = election.step(view);
+            return;
+        }
         if (current.closedAsRemoved()) {
             problem = "leaving the group";
             stopRun();
@@ -216,15 +235,19 @@ final class Supervisor {
     }
 
     /** The group lacks a member meanwhile, so it is urgent. Ratis's threads get their urgency from this one, too. */
-    private RatisRun startRun() throws IOException {
+    private void startRun() throws IOException {
         Urgency.VERDICT.adopt();
         try {
             recoverFiles();
+            if (files.snapshotLabel().isFold()) {
+                election.begin();
+                return;
+            }
+            folding.awaitLeader();
             var started = new RatisRun(parts, machine, view);
             watch = new FileWatch(parts, started);
             testifier.forgetLastRun();
             run = started;
-            return started;
         } finally {
             Urgency.BULK.adopt();
         }
@@ -252,6 +275,7 @@ final class Supervisor {
     }
 
     private void stopRun() throws InterruptedException {
+        election.end();
         intake.cancel();
         RatisRun stopping = run;
         if (stopping != null) {
@@ -270,11 +294,25 @@ final class Supervisor {
         metrics.snapshotsInstalled().inc();
     }
 
+    private void fold() throws IOException, InterruptedException {
+        problem = "erasing without a leader";
+        stopAndSaveFromMemory();
+        // A fold may change without a run.
+        testifier.forgetLastRun();
+        folding.fold(files.recover());
+    }
+
     private void obey(Imposition order) throws IOException, InterruptedException {
         stopAndSaveFromMemory();
         TermIndex last = files.recover(order::mayLose);
         if (!order.mayLose()) {
             files.requireIntact();
+        }
+        if (files.snapshotLabel().isFold()) {
+            if (!order.mayLose() || last.getIndex() < 0) {
+                throw new IOException("it has folded its log meanwhile");
+            }
+            folding.unfold();
         }
         LOGGER.warn(
                 "Group {} goes on from this copy with the voters {}, at the operator's word",
