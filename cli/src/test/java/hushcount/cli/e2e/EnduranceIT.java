@@ -81,7 +81,7 @@ class EnduranceIT {
             List<Play> refused = Play.crowd(20, "late", "SE", START);
             assertThat(drill.tally.post(drill.api(Role.INGEST), refused)).containsOnly("late");
             drill.publishUntil(drill.now().plus(Duration.ofDays(1)));
-            drill.await("erasure after a day of refusals only", () -> !isOnDisk(drill, key, refused));
+            drill.await("erasure after a day of refusals only", () -> !DiskSearch.findsListeners(drill.cluster.nodes(), refused));
         }
     }
 

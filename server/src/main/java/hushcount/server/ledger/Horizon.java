@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.View;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.OptionalLong;
 
 /**
@@ -34,10 +35,10 @@ final class Horizon {
     }
 
     private OptionalLong trustedMillis(View view, List<String> members) {
-        OptionalLong agreed = cluster.agreedMillis(members);
-        if (agreed.isEmpty()) {
-            agreed = cluster.agreedMillis(view.topology().roster().controller().members());
-        }
+        OptionalLong agreed = Stream.of(members, view.topology().roster().controller().members())
+                .filter(group -> group.size() > 1)
+                .flatMapToLong(group -> cluster.agreedMillis(group).stream())
+                .findFirst();
         long steadyMillis = Math.floorDiv(own.nanoTime(), 1_000_000);
         if (agreed.isPresent()) {
             leadMillis = OptionalLong.of(agreed.getAsLong() - steadyMillis);

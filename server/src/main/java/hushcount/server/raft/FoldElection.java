@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -40,6 +41,8 @@ final class FoldElection {
     /** Only one given since {@link #begin} counts, since a disk may have forgotten a later one. */
     private Vote vote = Vote.NONE;
 
+    private volatile @Nullable ReplicaStanding told;
+
     FoldElection(ReplicaParts parts, SnapshotFetcher fetcher, Folding folding) {
         this.parts = parts;
         this.files = parts.files();
@@ -54,7 +57,13 @@ final class FoldElection {
     /** The files must be recovered, and hold a fold. */
     synchronized void begin() {
         vote = Vote.NONE;
+        told = null;
         underWay = true;
+    }
+
+    /** For the others' restart gates. It has acknowledged no more than its last answer shows. */
+    Optional<ReplicaStanding> testimony() {
+        return Optional.ofNullable(told).filter(_ -> underWay).map(standing -> standing.stoppedAt(standing.last()));
     }
 
     /** Must precede any other change of the files. */
@@ -72,7 +81,9 @@ final class FoldElection {
                 files.log().writeVote(question.wanted().term(), question.wanted().candidate());
                 vote = question.wanted();
             }
-            return new Folded(standing(), vote);
+            ReplicaStanding standing = standing();
+            told = standing;
+            return new Folded(standing, vote);
         }
         SnapshotLabel label = files.snapshotLabel();
         if (label.isFold()) {

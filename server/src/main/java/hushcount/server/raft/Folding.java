@@ -96,6 +96,7 @@ final class Folding {
         }
         end[0].foldedAt(last, files.snapshotLabel().folds() + 1).seal(draft);
         files.adopt(draft);
+        files.deleteDamaged();
         LOGGER.warn("Group {} has no leader, so this copy has erased by folding its log", parts.link().groupId());
         nextTryNanos = System.nanoTime();
         awaitLeader();

@@ -169,6 +169,10 @@ final class ReplicaFiles {
 
     void markIntact() throws IOException {
         mark.set();
+        deleteDamaged();
+    }
+
+    void deleteDamaged() throws IOException {
         Directories.deleteTree(damaged());
     }
 

@@ -64,7 +64,7 @@ final class Supervisor {
                 link.self(),
                 link.tuning(),
                 link::testify,
-                () -> run().flatMap(RatisRun::readableStanding));
+                () -> run().flatMap(RatisRun::readableStanding).or(election()::testimony));
         this.thread = Thread.ofPlatform()
                 .daemon()
                 .name("raft-" + parts.link().groupId())

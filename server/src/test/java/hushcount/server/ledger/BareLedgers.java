@@ -41,6 +41,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import hushcount.server.view.ClusterView;
 import java.util.stream.Stream;
 
 /** Ledger services on real Raft in one process, with the test in the controller's place. */
@@ -70,6 +71,10 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     }
 
     void start(String id) throws IOException {
+        start(id, this);
+    }
+
+    void start(String id, ClusterView views) throws IOException {
         Peers peers = network.join(id);
         FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
         PrometheusRegistry registry = new PrometheusRegistry();
@@ -80,7 +85,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 directoryOf(id).resolve("ledger"),
                 raft,
                 peers,
-                this,
+                views,
                 new TestClock(0, () -> current().progress()),
                 new DiskGuard(() -> freeBytes, 0),
                 registry);

@@ -52,6 +52,13 @@ class HorizonTest implements Clock {
         assertThat(firstKeptDay()).isZero();
     }
 
+    @Test
+    void aGroupOfOneVouchesForNoTime() {
+        wallMillis = DUE + 1;
+        agreed = OptionalLong.of(wallMillis);
+        assertThat(horizon.firstKeptDay(view, List.of("a"))).isZero();
+    }
+
     private int firstKeptDay() {
         return horizon.firstKeptDay(view, List.of("a", "b", "c"));
     }

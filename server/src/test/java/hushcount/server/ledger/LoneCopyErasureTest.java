@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.stream.Stream;
+import hushcount.fixtures.KnownBug;
+import hushcount.server.view.StagedViews;
 import org.junit.jupiter.api.io.TempDir;
 
 class LoneCopyErasureTest {
@@ -65,6 +67,25 @@ class LoneCopyErasureTest {
                     .containsExactly(Verdict.LATE, Verdict.DUPLICATE, Verdict.CAPPED_PER_KEY);
         }
     }
+
+    @Test
+    @Lengthy
+    @KnownBug(ids = "N14", shownBy = "a listener erased without a controller")
+    void aNodeThatRestartsWithoutAControllerErasesToo(@TempDir Path root) throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a", "b", "c"))) {
+            ledgers.send(1, new Event(1, LISTENER, Minutes.startMillis(NOON), "x"));
+            until(() -> holdsListener(ledgers.directoryOf("a")));
+            ledgers.close();
+            ledgers.setClock(Minutes.firstOf(DAY + 1) + 60);
+            ledgers.start("a", new NoController());
+
+            assertThat(Eventually.holdsWithin(Duration.ofSeconds(15), () -> !holdsListener(ledgers.directoryOf("a"))))
+                    .as("a listener erased without a controller")
+                    .isTrue();
+        }
+    }
+
+    private static final class NoController extends StagedViews {}
 
     private static boolean holdsListener(Path folder) {
         String wanted = new String(new ByteWriter().writeLong(LISTENER).toByteArray(), ISO_8859_1);

@@ -91,6 +91,19 @@ class FoldTest {
     }
 
     @Test
+    void twoThatRestartAndCannotFoldGoOnBesideAFold() {
+        fold(laggard);
+        group.stop(leader, follower);
+        group.network.heal();
+        for (String node : List.of(leader, follower)) {
+            var machine = new NumberList();
+            machine.failsFolds = true;
+            group.start(node, machine);
+        }
+        group.assertNothingLost();
+    }
+
+    @Test
     void restartedFoldsWaitForTheThirdUntilItIsDeclaredDead() throws InterruptedException {
         fold(leader, follower, laggard);
         group.stopAll();

@@ -25,6 +25,8 @@ final class NumberList implements ReplicatedMachine {
     /** Until the next fold. */
     volatile boolean overdue;
 
+    volatile boolean failsFolds;
+
     volatile @Nullable Thread restoring;
     volatile Remainder beforeWriting = Remainder.NONE;
     volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
@@ -96,6 +98,9 @@ final class NumberList implements ReplicatedMachine {
 
     @Override
     public void fold(Optional<Path> snapshot, Entries entries, Path directory) throws IOException {
+        if (failsFolds) {
+            throw new IOException("it lacks the memory");
+        }
         reset();
         var folded = new NumberList();
         if (snapshot.isPresent()) {
