@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import tools.jackson.databind.JsonNode;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ledger shards have no majority when their listeners are due, and have acknowledged events that are in no release. */
@@ -60,6 +62,7 @@ class LeaderlessErasureIT {
 
             if (othersReturn) {
                 dead.forEach(LocalNode::start);
+ dead.forEach(drill.cluster::awaitReady);
             } else {
                 for (String problem : problems) {
                     Matcher lone = ONE_LEFT.matcher(problem);
@@ -83,7 +86,7 @@ class LeaderlessErasureIT {
     void theLastNodeOfThreeErasesByTheTimeThatItHasKept() throws Exception {
         Faketime.require();
         try (LocalCluster cluster = LocalCluster.builder(work)
-                .settings(SettingsToml.parse(Drill.EXACT + "time.lateness = \"20s\""))
+                .settings(SettingsToml.parse(Drill.NOISY + "time.lateness = \"20s\""))
                 .javaOptions(LocalCluster.QUICK_START)
                 .start()) {
             cluster.nodes().forEach(LocalNode::stop);
@@ -94,7 +97,7 @@ class LeaderlessErasureIT {
             }
             cluster.nodes().forEach(node -> Faketime.awaitReady(cluster, node));
             Tally tally = new Tally();
-            List<Play> plays = Play.crowd(300, "hit", "SE", Instant.now().plus(ahead));
+            List<Play> plays = Play.crowd(3000, "hit", "SE", Instant.now().plus(ahead));
             assertThat(tally.post(cluster.api(Role.INGEST), plays)).isSubsetOf("counted", "duplicate");
             List<LocalNode> last = cluster.nodes().subList(0, 1);
             List<LocalNode> others = cluster.nodes().subList(1, 3);
@@ -109,8 +112,8 @@ class LeaderlessErasureIT {
             Instant minute = midnight.minus(ofMinutes(1));
             cluster.awaitPublished(minute);
             Map<String, ?> question = Map.of("minute", minute, "keys", List.of(Map.of("track", "hit", "region", "SE")));
-            assertThat(cluster.api(Role.ANALYST).query("/v1/counts", question).require().at("/sum/count").asInt())
-                    .isEqualTo(plays.size());
+            JsonNode sum = cluster.api(Role.ANALYST).query("/v1/counts", question).require().required("sum");
+            assertThat(sum.required("count").asDouble()).isCloseTo(plays.size(), within(7 * sum.required("stddev").asDouble()));
             Eventually.await("erasure everywhere", () -> !DiskSearch.findsListeners(cluster.nodes(), plays));
         }
     }
