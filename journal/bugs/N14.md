@@ -1,26 +1,32 @@
-# N14: a ledger without a majority erases no listeners (open)
+# N14: a ledger without a majority erased no listeners (partly fixed)
 
 **Found by** a model that followed the runbook and had not written the code.
 
 **How it showed.** One node of three ran on. Two hours past midnight plus the lateness, its log still held a listener's event. With all three running, it was erased.
 
-**Cause.** Erasing is an entry in the log, which needs a leader ([N9](N9.md)).
+**Cause.** Erasing was only an entry in the log, which needs a leader ([N9](N9.md)). A lone copy cannot simply drop the listeners: the end of its log may be acknowledged
+without its knowing, and judging those entries takes the listeners' caps and ids.
 
-**Why it is not fixed.** Five designs were worked through against the code, and none was built. None is shown to be impossible.
+**Fix.** A copy without a leader *folds*: it applies its whole log apart from everything else, forgets the days that are over, and keeps the result in place of its snapshot and log
+(`Folding`). The fold keeps the log's last position, the vote and the `intact` mark, so it stands for the log in Raft's arguments. Ratis would take it for committed, so Ratis does not run on it.
+It is replaced by any later committed snapshot. Otherwise the folds hold one round of Raft of their own (`FoldElection`), and the result is used only once a majority holds it.
+The time comes from most of a group's clocks, carried on by the monotonic clock (`Horizon`). [Replication](../../docs/replication.md#erasing-without-a-leader) has the rules.
 
-1. *Delete the copy.* It may be the last one of acknowledged events, from which `declare-lost` goes on. Even where only `abandon-day` can end the halt, it may hold the last rows of an agreed minute.
-2. *Erase what is known to be committed.* A follower does not know whether the end of its log is committed, and that end may be acknowledged. Judging it, or an entry that a returning
-   member brings, takes the listeners' caps and ids. Without them the copies would count differently.
-3. *Replace each entry by its rows.* That would keep both promises, but makes the log's contents differ between members and needs every storing copy to load. It also lets one node's clock
-   destroy an open day's caps, where erasing now needs most of a group's clocks.
-4. *Fold the whole log into a snapshot without listeners, and stay a member.* The snapshot would cover entries that may not be committed, and Ratis takes a snapshot's entries for committed.
-   A returning member with another end of the log could then be elected, and counters would have two histories. Folding only a log that is known to be committed would pass the test,
-   but not help under load, where the last entries hold events.
-5. *Fold it into a file beside the replica, which then counts as emptied.* Only `declare-lost` would use that file, so consensus is unchanged, and the longest of two copies loses nothing. This is the one to try.
-   But a partition across the horizon would make every copy fold, and a fault that heals by itself today would need `declare-lost` for every shard. It also needs a replay that feeds no counter and seeds no child,
-   memory for a storing copy, a survivor check that reads the file, and a way to run on a restarted node, which opens no ledger without the controller.
-   Its clock would have to be the log's last time plus monotonic time, beside the wall clock.
+**Designs that were dropped,** all on paper.
 
-So in this log's format, a lone copy cannot both forget its listeners and keep its acknowledged events, and it keeps the events. It erases once the shard has a leader, also by `declare-lost`, or at `abandon-day`.
+1. *Delete the copy, or erase only what is known to be committed.* Both can lose acknowledged events.
+2. *Replace each entry by its rows.* After midnight an entry also changes the open day's listeners, in a way that depends on the erased day's ids.
+3. *Run Ratis on the fold.* A member with another end of the log could be elected, and counters would see two histories.
+4. *Let the replica count as emptied, and keep the fold for `declare-lost`.* A partition across the horizon would no longer heal by itself.
+5. *Go on from the newest fold once all voters have folded, with no votes.* Counters could take its rows while one disk held them, and emptying that disk would fork the history.
 
-**Test.** `LoneCopyErasureTest`, expected to fail.
+**What is left.**
+
+- A node that has had no controller since it started opens no ledger, and so erases nothing. Alone, it cannot erase on time without trusting its own clock: a restart after the horizon
+  looks the same as one before it with a clock that is ahead. Erasing late, by the log's last time plus the uptime, or by the clocks of other nodes that wait with it, is possible and was not built.
+- A copy does not fold a split that it has not applied, since the child's first state would be lost. Nor does it fold without the memory or the disk for it.
+
+**Cost.** Nothing on an event's way. A folded copy comes back by copying a snapshot, where it would have taken entries. Folds that restart give counters no rows until the shard goes on.
+A shard that has folded stops if too few of its copies can fold, until they can or `declare-lost` names the fullest. A snapshot's label has one more field, in folds only.
+
+**Tests.** `LoneCopyErasureTest`, whose last case is the restart without a controller and is expected to fail; `FoldTest`, `HorizonTest`, and `LeaderlessErasureIT` on real processes.

@@ -68,10 +68,14 @@ final class FoldElection {
 
     /** Must precede any other change of the files. */
     void end() throws InterruptedException {
-        synchronized (this) {
-            underWay = false;
-        }
+        leave();
         fetcher.cancel();
+    }
+
+    /** The gate remembers how far it came, as after a run. */
+    private synchronized void leave() {
+        testimony().ifPresent(parts.gate()::close);
+        underWay = false;
     }
 
     /** For any thread. */
@@ -132,7 +136,9 @@ final class FoldElection {
         SnapshotLabel label = SnapshotLabel.readFrom(snapshot);
         boolean elected = label.folds() == 1 && label.position().getTerm() == vote.term();
         if (isNewer(label.position()) && (elected || !label.isFold())) {
-            underWay = elected;
+            if (!elected) {
+                leave();
+            }
             files.replaceFold(snapshot);
         } else {
             Directories.deleteTree(snapshot);
@@ -194,6 +200,6 @@ final class FoldElection {
     }
 
     private long term() throws IOException {
-        return Math.max(files.log().readTerm(), parts.gate().floorTerm());
+        return Math.max(Math.max(files.log().readTerm(), vote.term()), parts.gate().floorTerm());
     }
 }
