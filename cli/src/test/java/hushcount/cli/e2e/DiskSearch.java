@@ -1,7 +1,7 @@
 package hushcount.cli.e2e;
 
-import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.ClusterDirectory;
 import hushcount.server.identity.Genesis;
 import hushcount.server.store.Directories;
 import hushcount.wire.ByteWriter;

@@ -16,6 +16,7 @@ import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
+import hushcount.server.raft.LogsOnDisk;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -43,10 +44,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import hushcount.server.raft.LogsOnDisk;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** A test cluster under faults, with a record of what it acknowledged and what it published. */

@@ -63,7 +63,8 @@ class EnduranceIT {
                     drill.publishUntil(
                             Collections.min(List.of(midnight, drill.now().plus(Duration.ofHours(4)))));
                 }
-                assertThat(DiskSearch.findsListeners(drill.cluster.nodes(), once)).isTrue();
+                assertThat(DiskSearch.findsListeners(drill.cluster.nodes(), once))
+                        .isTrue();
                 drill.publishUntil(midnight.plus(PAST_LATENESS));
                 drill.await("erasure", () -> !DiskSearch.findsListeners(drill.cluster.nodes(), once));
                 drill.await("archives", () -> drill.metric(node, "counter_keys") == 0);
@@ -81,12 +82,15 @@ class EnduranceIT {
             List<Play> refused = Play.crowd(20, "late", "SE", START);
             assertThat(drill.tally.post(drill.api(Role.INGEST), refused)).containsOnly("late");
             drill.publishUntil(drill.now().plus(Duration.ofDays(1)));
-            drill.await("erasure after a day of refusals only", () -> !DiskSearch.findsListeners(drill.cluster.nodes(), refused));
+            drill.await(
+                    "erasure after a day of refusals only",
+                    () -> !DiskSearch.findsListeners(drill.cluster.nodes(), refused));
         }
     }
 
     private static List<String> secretsOnDisk(Drill drill) {
-        return DiskSearch.find(drill.cluster.nodes(), text -> SECRET.matcher(text).results().map(MatchResult::group));
+        return DiskSearch.find(
+                drill.cluster.nodes(), text -> SECRET.matcher(text).results().map(MatchResult::group));
     }
 
     private static Usage usageOf(Drill drill, LocalNode node) {

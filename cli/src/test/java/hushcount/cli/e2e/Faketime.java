@@ -6,11 +6,11 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.DirectoryLock;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Prerequisite;
 import hushcount.server.identity.Role;
 import java.io.IOException;
-import hushcount.cli.setup.DirectoryLock;
 import java.util.stream.Stream;
 
 /** Runs nodes with a shifted wall clock. */

@@ -25,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import tools.jackson.databind.JsonNode;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Ledger shards have no majority when their listeners are due, and have acknowledged events that are in no release. */
 @Lengthy
@@ -57,12 +57,15 @@ class LeaderlessErasureIT {
             List<String> problems = drill.awaitStatus(
                             "a lone copy's word",
                             status -> status.problems().stream().anyMatch(problem -> problem.contains("has erased"))
-                                    && status.nodes().stream().filter(node -> node.state().equals("silent")).count() == 2)
+                                    && status.nodes().stream()
+                                                    .filter(node -> node.state().equals("silent"))
+                                                    .count()
+                                            == 2)
                     .problems();
 
             if (othersReturn) {
                 dead.forEach(LocalNode::start);
- dead.forEach(drill.cluster::awaitReady);
+                dead.forEach(drill.cluster::awaitReady);
             } else {
                 for (String problem : problems) {
                     Matcher lone = ONE_LEFT.matcher(problem);
@@ -90,8 +93,12 @@ class LeaderlessErasureIT {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start()) {
             cluster.nodes().forEach(LocalNode::stop);
-            Instant midnight = Instant.now().plus(ofMinutes(5)).truncatedTo(ChronoUnit.DAYS).plus(ofDays(1));
-            Duration ahead = Duration.ofSeconds(Duration.between(Instant.now(), midnight).toSeconds() - 90);
+            Instant midnight = Instant.now()
+                    .plus(ofMinutes(5))
+                    .truncatedTo(ChronoUnit.DAYS)
+                    .plus(ofDays(1));
+            Duration ahead =
+                    Duration.ofSeconds(Duration.between(Instant.now(), midnight).toSeconds() - 90);
             for (LocalNode node : cluster.nodes()) {
                 Faketime.start(node, "+" + ahead.toSeconds());
             }
@@ -103,7 +110,8 @@ class LeaderlessErasureIT {
             List<LocalNode> others = cluster.nodes().subList(1, 3);
             others.forEach(Faketime::kill);
 
-            assertThat(Eventually.holdsWithin(ofMinutes(3), () -> !DiskSearch.findsListeners(last, plays))).isTrue();
+            assertThat(Eventually.holdsWithin(ofMinutes(3), () -> !DiskSearch.findsListeners(last, plays)))
+                    .isTrue();
             assertThat(Instant.now().plus(ahead)).isAfter(midnight.plusSeconds(20));
 
             for (LocalNode node : others) {
@@ -112,8 +120,12 @@ class LeaderlessErasureIT {
             Instant minute = midnight.minus(ofMinutes(1));
             cluster.awaitPublished(minute);
             Map<String, ?> question = Map.of("minute", minute, "keys", List.of(Map.of("track", "hit", "region", "SE")));
-            JsonNode sum = cluster.api(Role.ANALYST).query("/v1/counts", question).require().required("sum");
-            assertThat(sum.required("count").asDouble()).isCloseTo(plays.size(), within(7 * sum.required("stddev").asDouble()));
+            JsonNode sum = cluster.api(Role.ANALYST)
+                    .query("/v1/counts", question)
+                    .require()
+                    .required("sum");
+            assertThat(sum.required("count").asDouble())
+                    .isCloseTo(plays.size(), within(7 * sum.required("stddev").asDouble()));
             Eventually.await("erasure everywhere", () -> !DiskSearch.findsListeners(cluster.nodes(), plays));
         }
     }

@@ -5,8 +5,8 @@ import hushcount.formats.Minutes;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.View;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Tells a copy without a leader which days are over. It goes by the time that most clocks of the shard or of the controller
@@ -35,7 +35,8 @@ final class Horizon {
     }
 
     private OptionalLong trustedMillis(View view, List<String> members) {
-        OptionalLong agreed = Stream.of(members, view.topology().roster().controller().members())
+        OptionalLong agreed = Stream.of(
+                        members, view.topology().roster().controller().members())
                 .filter(group -> group.size() > 1)
                 .flatMapToLong(group -> cluster.agreedMillis(group).stream())
                 .findFirst();

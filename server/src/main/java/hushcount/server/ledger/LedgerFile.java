@@ -3,14 +3,14 @@ package hushcount.server.ledger;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Rebuild;
+import hushcount.server.ledger.state.Standing;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import hushcount.server.store.Scratch;
-import java.io.IOException;
-import hushcount.server.ledger.state.Standing;
 import hushcount.wire.ByteReader;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** The file of a snapshot or a {@link Seed}: the records from which a {@link Rebuild} makes a ledger. */

@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import hushcount.formats.Minutes;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
@@ -269,7 +269,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     public boolean holdsOverdue(Optional<Path> snapshot) throws IOException {
         int day = firstKeptDay;
         return Minutes.day(origin.firstMinute()) < day
-                && (snapshot.isEmpty() || LedgerFile.standingIn(stateFile(snapshot.get())).firstKeptDay() < day);
+                && (snapshot.isEmpty()
+                        || LedgerFile.standingIn(stateFile(snapshot.get())).firstKeptDay() < day);
     }
 
     /** The outbox stays, since its rows are committed and counters may still need them. */
@@ -283,7 +284,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             seeded = ledger == null ? List.of() : ledger.standing().children();
             dropLedger();
         }
-        try (Ledger folded = snapshot.isPresent() ? load(snapshot.get()) : firstState().orElseThrow();
+        try (Ledger folded = snapshot.isPresent()
+                        ? load(snapshot.get())
+                        : firstState().orElseThrow();
                 Outbox rows = foldedRows) {
             rows.restart(folded.end(), snapshot.orElse(null));
             entries.forEach(entry -> {

@@ -207,7 +207,8 @@ public final class LedgerService implements AutoCloseable {
         }
         leads.follow(view);
         for (Copy copy : copies.values()) {
-            copy.machine.keepFrom(horizon.firstKeptDay(view, copy.shard.placement().members()));
+            copy.machine.keepFrom(
+                    horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
             // The next one is due only after more log, for which a disk that the rows have filled has no room.

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.slf4j.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -82,7 +82,8 @@ final class FoldElection {
     synchronized FoldReport answer(Question question) throws IOException {
         if (underWay) {
             if (question.wanted().term() > term()) {
-                files.log().writeVote(question.wanted().term(), question.wanted().candidate());
+                files.log()
+                        .writeVote(question.wanted().term(), question.wanted().candidate());
                 vote = question.wanted();
             }
             ReplicaStanding standing = standing();
@@ -200,6 +201,7 @@ final class FoldElection {
     }
 
     private long term() throws IOException {
-        return Math.max(Math.max(files.log().readTerm(), vote.term()), parts.gate().floorTerm());
+        return Math.max(
+                Math.max(files.log().readTerm(), vote.term()), parts.gate().floorTerm());
     }
 }

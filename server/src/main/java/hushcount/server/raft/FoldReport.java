@@ -1,9 +1,9 @@
 package hushcount.server.raft;
 
-import hushcount.wire.ByteReader;
-import hushcount.wire.ByteWriter;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
@@ -29,9 +29,14 @@ sealed interface FoldReport {
     record Question(TermIndex fold, Vote wanted) {
         /** Empty if the node is silent. A vote waits for its disk. */
         CompletableFuture<Optional<FoldReport>> ask(GroupLink link, String node) {
-            var header = ByteBuffer.allocate(GroupLink.HEADER_BYTES).put((byte) GroupLink.VERSION).putLong(link.groupId());
-            byte[] request = write(wanted, write(fold, new ByteWriter().writeRaw(header.array()))).toByteArray();
-            Duration timeout = wanted.equals(Vote.NONE) ? link.tuning().electionTimeout() : link.tuning().patience();
+            var header = ByteBuffer.allocate(GroupLink.HEADER_BYTES)
+                    .put((byte) GroupLink.VERSION)
+                    .putLong(link.groupId());
+            byte[] request = write(wanted, write(fold, new ByteWriter().writeRaw(header.array())))
+                    .toByteArray();
+            Duration timeout = wanted.equals(Vote.NONE)
+                    ? link.tuning().electionTimeout()
+                    : link.tuning().patience();
             return link.peers()
                     .call(Peers.Lane.CONTROL, node, PeerMethod.RAFT_FOLD, request, timeout)
                     .thenApply(reply -> Optional.of(FoldReport.decode(reply)))

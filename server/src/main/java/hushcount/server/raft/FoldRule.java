@@ -3,11 +3,11 @@ package hushcount.server.raft;
 import hushcount.server.raft.FoldReport.Folded;
 import hushcount.server.raft.FoldReport.Vote;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -26,7 +26,9 @@ record FoldRule(String self, Map<String, Folded> folds, GroupView view, Set<Stri
     boolean isCommitted() {
         return isElected()
                 && suffice(those(fold -> fold.vote().equals(own().vote())
-                                && fold.standing().last().equals(own().standing().last()))
+                                && fold.standing()
+                                        .last()
+                                        .equals(own().standing().last()))
                         .keySet());
     }
 
@@ -42,7 +44,8 @@ record FoldRule(String self, Map<String, Folded> folds, GroupView view, Set<Stri
     }
 
     String describeWait(Set<String> heard) {
-        List<String> silent = voters().all().stream().filter(node -> !heard.contains(node)).toList();
+        List<String> silent =
+                voters().all().stream().filter(node -> !heard.contains(node)).toList();
         return silent.isEmpty()
                 ? "waiting for enough intact copies to agree on how to go on"
                 : "waiting to hear from " + String.join(", ", silent);

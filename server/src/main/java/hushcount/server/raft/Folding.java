@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedConsumer;
-import org.slf4j.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -71,8 +71,10 @@ final class Folding {
             return false;
         }
         nextLookNanos = System.nanoTime() + tuning.rollCall().toNanos();
-        boolean isEmpty = files.snapshotLabel().index() < 0 && files.log().segments().isEmpty();
-        return (awaited.getAndSet(false) || (!isEmpty && holdsOverdue())) && parts.snapshotter().mayFit();
+        boolean isEmpty =
+                files.snapshotLabel().index() < 0 && files.log().segments().isEmpty();
+        return (awaited.getAndSet(false) || (!isEmpty && holdsOverdue()))
+                && parts.snapshotter().mayFit();
     }
 
     /** The files must be recovered and checked. They are as before if it fails, and the next recovery deletes the log. */
@@ -85,7 +87,8 @@ final class Folding {
                     files.snapshot(),
                     apply -> readLog(entry -> {
                         if (entry.hasStateMachineLogEntry()) {
-                            apply.accept(entry.getStateMachineLogEntry().getLogData().toByteArray());
+                            apply.accept(
+                                    entry.getStateMachineLogEntry().getLogData().toByteArray());
                         }
                         end[0] = end[0].after(entry);
                     }),
@@ -97,7 +100,9 @@ final class Folding {
         end[0].foldedAt(last, files.snapshotLabel().folds() + 1).seal(draft);
         files.adopt(draft);
         files.deleteDamaged();
-        LOGGER.warn("Group {} has no leader, so this copy has erased by folding its log", parts.link().groupId());
+        LOGGER.warn(
+                "Group {} has no leader, so this copy has erased by folding its log",
+                parts.link().groupId());
         nextTryNanos = System.nanoTime();
         awaitLeader();
     }
@@ -126,7 +131,8 @@ final class Folding {
         try {
             return machine.holdsOverdue(files.snapshot());
         } catch (IOException e) {
-            LOGGER.debug("Group {} cannot tell what its snapshot holds", parts.link().groupId(), e);
+            LOGGER.debug(
+                    "Group {} cannot tell what its snapshot holds", parts.link().groupId(), e);
             return false;
         }
     }

@@ -2,6 +2,7 @@ package hushcount.server.raft;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -19,7 +20,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import hushcount.server.peer.PeerMethod;
 import java.util.stream.Stream;
 
 /** The Raft replicas of one node, each in a subdirectory named for its group. */
@@ -59,7 +59,9 @@ public final class RatisHost implements RaftHost {
                     method.number,
                     request -> replica(GroupLink.groupOf(request)).handle(method, request));
         }
-        peers.register(PeerMethod.RAFT_FOLD, request -> replica(GroupLink.groupOf(request)).answerFolded(request));
+        peers.register(
+                PeerMethod.RAFT_FOLD,
+                request -> replica(GroupLink.groupOf(request)).answerFolded(request));
         Detour.serve(peers, tuning);
         copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
     }

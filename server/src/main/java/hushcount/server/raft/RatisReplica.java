@@ -6,6 +6,7 @@ import hushcount.server.store.Manifest;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** A replica as its owner and the other nodes see it, whether or not Ratis is running it at the moment. */
@@ -193,7 +193,10 @@ final class RatisReplica implements Replica {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return supervisor.election().answer(FoldReport.Question.decode(request)).encode();
+                        return supervisor
+                                .election()
+                                .answer(FoldReport.Question.decode(request))
+                                .encode();
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     } finally {

@@ -355,7 +355,8 @@ final class ReplicaFiles {
         // Padded, so that names sort as indexes do.
         String fold = at.isFold() ? "-fold-%019d-%09d" : "";
         return directory.resolve(SNAPSHOT
-                + String.format(Locale.ROOT, "%019d" + fold, at.index(), at.position().getTerm(), at.folds()));
+                + String.format(
+                        Locale.ROOT, "%019d" + fold, at.index(), at.position().getTerm(), at.folds()));
     }
 
     private Path erasingMark() {

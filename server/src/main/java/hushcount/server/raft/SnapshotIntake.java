@@ -57,7 +57,8 @@ final class SnapshotIntake {
 
     private static Optional<Path> ifAhead(Path snapshot, long index) throws IOException {
         // The lender may have folded since its offer.
-        if (SnapshotLabel.checkedIndex(snapshot) > index && !SnapshotLabel.readFrom(snapshot).isFold()) {
+        if (SnapshotLabel.checkedIndex(snapshot) > index
+                && !SnapshotLabel.readFrom(snapshot).isFold()) {
             return Optional.of(snapshot);
         }
         Directories.deleteTree(snapshot);

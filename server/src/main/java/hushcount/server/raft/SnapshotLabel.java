@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Where in the log a snapshot stands.
@@ -37,7 +37,7 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasur
                     TermIndex.valueOf(input.readLong(), input.readLong()),
                     LogEntryProto.parseFrom(input.readSized()),
                     input.hasMore() ? input.readLong() : -1,
- input.hasMore() ? (int) input.readLong() : 0);
+                    input.hasMore() ? (int) input.readLong() : 0);
         }
     }
 

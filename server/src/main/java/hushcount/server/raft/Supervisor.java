@@ -49,7 +49,11 @@ final class Supervisor {
     private volatile String problem = "starting";
 
     Supervisor(
-            ReplicaParts parts, ReplicatedMachine machine, GroupView view, SnapshotFetcher fetcher, RaftMetrics metrics) {
+            ReplicaParts parts,
+            ReplicatedMachine machine,
+            GroupView view,
+            SnapshotFetcher fetcher,
+            RaftMetrics metrics) {
         this.parts = parts;
         this.files = parts.files();
         this.machine = machine;
@@ -299,7 +303,7 @@ final class Supervisor {
         stopAndSaveFromMemory();
         // A fold may change without a run.
         testifier.forgetLastRun();
-        folding.fold(files.recover());
+        folding.fold(files.recover(() -> SpareRule.isSpare(parts, view)));
     }
 
     private void obey(Imposition order) throws IOException, InterruptedException {

@@ -17,6 +17,7 @@ import hushcount.server.raft.RatisHost;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
@@ -41,7 +42,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import hushcount.server.view.ClusterView;
 import java.util.stream.Stream;
 
 /** Ledger services on real Raft in one process, with the test in the controller's place. */

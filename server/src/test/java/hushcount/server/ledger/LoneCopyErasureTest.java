@@ -7,22 +7,22 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.store.Directories;
+import hushcount.server.view.StagedViews;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import hushcount.wire.Verdict;
-import hushcount.wire.Verdicts;
 import java.util.stream.Stream;
-import hushcount.fixtures.KnownBug;
-import hushcount.server.view.StagedViews;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LoneCopyErasureTest {
@@ -57,7 +57,8 @@ class LoneCopyErasureTest {
             Event second = new Event(2, 2, Minutes.startMillis(midnight + 5), "x");
             assertThat(ledgers.send(1, first, second).count(Verdict.COUNTED)).isEqualTo(2);
             ledgers.network.cut((_, _) -> true);
-            until(() -> Stream.of("a", "b", "c").noneMatch(id -> ledgers.copy(id, 1).orElseThrow().leader()));
+            until(() -> Stream.of("a", "b", "c")
+                    .noneMatch(id -> ledgers.copy(id, 1).orElseThrow().leader()));
             ledgers.setClock(midnight + 60);
             until(() -> !holdsListener(root));
 

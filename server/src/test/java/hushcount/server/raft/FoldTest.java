@@ -37,13 +37,19 @@ class FoldTest {
         group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll();
         group.assertNothingLost();
         group.mayStartEmpty = false;
-        group.node(group.leader()).replica().propose("12345678 a listener".getBytes(US_ASCII)).join();
+        group.node(group.leader())
+                .replica()
+                .propose("12345678 a listener".getBytes(US_ASCII))
+                .join();
         group.assertNothingLost();
         laggard = group.others(group.leader()).getLast();
         group.network.isolate(laggard);
         group.write(5, SMALL);
         leader = group.leader();
-        follower = group.others(leader).stream().filter(node -> !node.equals(laggard)).findFirst().orElseThrow();
+        follower = group.others(leader).stream()
+                .filter(node -> !node.equals(laggard))
+                .findFirst()
+                .orElseThrow();
         group.network.cut((_, _) -> true);
         var _ = group.node(leader).replica().propose(NumberList.entry(-7, SMALL));
     }

@@ -9,9 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that lists the number at the start of each entry, and answers with its place in the list. */
