@@ -15,7 +15,7 @@ sealed interface FoldReport {
     /** The end of its snapshot, which is committed. */
     record Unfolded(TermIndex snapshot) implements FoldReport {}
 
-    /** @param standing its gate is open if its process remembers that the fold holds all it has acknowledged */
+    /** Its gate is open if its process remembers that the fold holds all it has acknowledged */
     record Folded(ReplicaStanding standing, Vote vote) implements FoldReport {}
 
     record Vote(long term, String candidate) {
@@ -23,6 +23,8 @@ sealed interface FoldReport {
     }
 
     /**
+     * What a folded replica asks the others.
+     *
      * @param fold where the asker's fold ends
      * @param wanted {@link Vote#NONE} unless the asker stands
      */
