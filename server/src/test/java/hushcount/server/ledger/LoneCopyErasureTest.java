@@ -76,7 +76,9 @@ class LoneCopyErasureTest {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a", "b", "c"))) {
             ledgers.send(1, new Event(1, LISTENER, Minutes.startMillis(NOON), "x"));
             until(() -> holdsListener(ledgers.directoryOf("a")));
-            ledgers.close();
+            for (String id : List.of("a", "b", "c")) {
+                ledgers.stop(id);
+            }
             ledgers.setClock(Minutes.firstOf(DAY + 1) + 60);
             ledgers.start("a", new NoController());
 
