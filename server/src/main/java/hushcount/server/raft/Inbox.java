@@ -161,19 +161,22 @@ final class Inbox {
     }
 
     /**
-     * Ratis refuses a candidate that joined after this replica's log ends, although the group may be unable to elect
-     * anyone else. Such a candidate borrows a member's name for a new term, in which no further vote is given.
+     * Ratis refuses a candidate that joined after this replica's log ends, or that is leaving, although the group may be
+     * unable to elect anyone else. Such a candidate borrows a member's name for a new term, in which no further vote is given.
      */
     private RequestVoteRequestProto underKnownName(RequestVoteRequestProto request) {
         String self = parts.link().self();
         List<String> members = Membership.ids(division.getRaftConf().getCurrentPeers());
-        boolean stranger =
-                !members.contains(request.getServerRequest().getRequestorId().toStringUtf8());
+        String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
         boolean newTerm = request.getPreVote()
                 || request.getCandidateTerm() > division.getInfo().getCurrentTerm();
-        if (!stranger
-                || !newTerm
-                || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last.get()) <= 0) {
+        if (members.contains(candidate) || !newTerm) {
+            return request;
+        }
+        int lead = TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last.get());
+        // A leaver and a newcomer with equal logs each see the other as leaving, and may need each other's vote.
+        boolean leaves = Membership.logged(division.getRaftConf()).previous().contains(candidate);
+        if (lead < 0 || (lead == 0 && !leaves)) {
             return request;
         }
         if (!request.getPreVote()) {

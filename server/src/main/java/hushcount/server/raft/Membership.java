@@ -37,6 +37,11 @@ record Membership(List<String> current, List<String> previous) {
         return !previous.isEmpty();
     }
 
+    /** The change that undoes this one. It has the same majorities, so a leader may go on with either. */
+    Membership reversed() {
+        return new Membership(previous, current);
+    }
+
     List<String> all() {
         return Stream.concat(current.stream(), previous.stream())
                 .distinct()

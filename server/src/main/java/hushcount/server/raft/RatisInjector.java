@@ -1,6 +1,7 @@
 package hushcount.server.raft;
 
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -8,13 +9,15 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MemoizedSupplier;
 
-/** Ratis has no public way to be given a log or time-outs, or to have a new leader's first entry corrected. */
+/** Ratis has no public way to be given a log or time-outs, or to have its handling of a change of voters corrected. */
 final class RatisInjector {
     private RatisInjector() {}
 
@@ -96,6 +99,51 @@ final class RatisInjector {
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis starts its leaders differently", e);
         }
+    }
+
+    /**
+     * Lets a voter stand although it is leaving or joining, since its log may be the only one that can win. Ratis starts no
+     * timer for either, and closes one that stands while it leaves. So that one sees the change {@linkplain
+     * Membership#reversed reversed}, in memory, until its log names other voters.
+     */
+    static void letStandDuringChange(RaftServer.Division division) {
+        String self = division.getId().toString();
+        if (!Membership.logged(division.getRaftConf()).isChanging()) {
+            return;
+        }
+        try {
+            // Ratis's own lock for its roles.
+            synchronized (division) {
+                Object state = field(division, "state").get(division);
+                Object changes = field(state, "configurationManager").get(state);
+                synchronized (changes) {
+                    RaftConfiguration logged = division.getRaftConf();
+                    Membership voters = Membership.logged(logged);
+                    if (!voters.isChanging() || !voters.all().contains(self)) {
+                        return;
+                    }
+                    if (!voters.current().contains(self)) {
+                        field(changes, "currentConf").set(changes, reversed(logged));
+                    }
+                }
+                if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+                    method(division, "startAsPeer", RaftPeerRole.class).invoke(division, RaftPeerRole.FOLLOWER);
+                }
+            }
+        } catch (InvocationTargetException e) {
+            throw new IllegalStateException("the replica cannot stand", e.getCause());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its voters differently", e);
+        }
+    }
+
+    private static Object reversed(RaftConfiguration change) throws ReflectiveOperationException {
+        Field newVoters = field(change, "conf");
+        Constructor<?> make =
+                change.getClass().getDeclaredConstructor(newVoters.getType(), newVoters.getType(), long.class);
+        make.setAccessible(true);
+        return make.newInstance(
+                field(change, "oldConf").get(change), newVoters.get(change), change.getLogEntryIndex());
     }
 
     private static Field field(Object owner, String name) throws NoSuchFieldException {

@@ -267,6 +267,11 @@ final class RatisRun implements MachineDriver.Run {
         }
     }
 
+    /** To be repeated while the gate is open. */
+    void standDuringChange() {
+        RatisInjector.letStandDuringChange(division);
+    }
+
     void transferLeadership(String node) {
         if (isLeader() && !node.equals(link.self()) && members().current().contains(node)) {
             administer(() -> handOver(node));

@@ -219,6 +219,9 @@ final class Supervisor {
             if (parts.gate().advance(current::standing, current::lastSynced, view)) {
                 current.allowElections();
             }
+            if (parts.gate().isOpen()) {
+                current.standDuringChange();
+            }
             parts.snapshotter().step(current);
             Objects.requireNonNull(watch).step();
         }

@@ -67,10 +67,11 @@ final class ModelLeader {
         firstIndex = log.lastIndex() + 1;
     }
 
-    /** Like the product's, and unlike Ratis's own, the first entry keeps the old voters of a change that is under way. */
+    /** As in the product, the first entry repeats a change that is under way, or reverses it if this voter was leaving. */
     void begin() {
-        track(replica.members().all());
-        add(ModelEntry.of(term, replica.members()));
+        Membership voters = replica.members();
+        track(voters.all());
+        add(ModelEntry.of(term, voters.current().contains(link.self()) ? voters : voters.reversed()));
         beat();
         checkMajority();
     }

@@ -265,9 +265,8 @@ final class ModelVoter {
         link.env().schedule(Duration.ofNanos(electionNanos - link.env().nanoTime()), this::watchLeader);
     }
 
-    /** As in Ratis, a voter that is leaving does not stand. */
     private boolean mayStand() {
-        return gate.isOpen() && leadership == null && members().current().contains(link.self());
+        return gate.isOpen() && leadership == null && members().all().contains(link.self());
     }
 
     private void stand() {

@@ -31,6 +31,9 @@ class ModelContractTest {
     class ElectionDuringMove extends ElectionDuringMoveTest {}
 
     @Nested
+    class LeaderlessMove extends LeaderlessMoveTest {}
+
+    @Nested
     class RestartGate extends GateTest {}
 
     @Nested
