@@ -53,6 +53,8 @@ class LeaderlessMoveTest extends RaftContract {
             Move move = Move.in(group);
             sendJointEntryOnlyTo(group, move, Set.of(NEWCOMER));
             group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && !to.equals(NEWCOMER));
+            Set<String> behind = Set.of(move.staying(), move.leaving());
+            group.network.cut((from, to) -> behind.contains(from) && behind.contains(to));
             group.awaitOpen(NEWCOMER);
             long joint = group.status(NEWCOMER).lastIndex();
             awaitSynced(group, move.leader(), joint);
