@@ -35,6 +35,8 @@ final class EntryLog extends RaftLogBase {
     private final ReplicaFiles replicaFiles;
     private final EntryIndex index;
     private final DiskQueue disk;
+    private final Object voteLock = new Object();
+    private boolean released;
 
     /** The files must be recovered. Runs {@code synced} whenever the flush index has moved. */
     EntryLog(RaftServer.Division division, ReplicaParts parts, Health health, Runnable synced) {
@@ -256,7 +258,13 @@ final class EntryLog extends RaftLogBase {
 
     @Override
     public void persistMetadata(RaftStorageMetadata metadata) throws IOException {
-        division.getRaftStorage().getMetadataFile().persist(metadata);
+        synchronized (voteLock) {
+            // Ratis's close does not wait for an election or a vote that is under way.
+            if (released) {
+                throw new IOException("the log is closed");
+            }
+            division.getRaftStorage().getMetadataFile().persist(metadata);
+        }
     }
 
     @Override
@@ -277,6 +285,9 @@ final class EntryLog extends RaftLogBase {
 
     /** Returns once the files will not be touched again. */
     void releaseFiles() throws IOException {
+        synchronized (voteLock) {
+            released = true;
+        }
         disk.close();
     }
 
