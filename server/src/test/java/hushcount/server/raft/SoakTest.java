@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -50,6 +51,8 @@ class SoakTest {
 
     @TempDir
     Path root;
+
+    private @Nullable String rolledBack;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 5})
@@ -122,9 +125,29 @@ class SoakTest {
             strike(group, fault, node, forgetful, random);
             Thread.sleep(random.nextInt(700));
         }
-        group.network.heal();
+        heal(group);
         group.write(1, TestGroup.SMALL);
         group.members().forEach(group::awaitOpen);
+    }
+
+    /** A pair that has restarted with one member on retired files cannot trust the other's either, until those are emptied. */
+    private void heal(TestGroup group) throws IOException {
+        group.network.heal();
+        String old = rolledBack;
+        rolledBack = null;
+        if (old == null || group.members().size() != 2) {
+            return;
+        }
+        String other = group.others(old).getFirst();
+        String refusal = "intact: [%s]; in copied folders, which count only once they are declared moved: [%s]"
+                .formatted(other, old);
+        group.await(
+                "the pair's verdict on " + old,
+                () -> group.isOpen(old) || group.status(other).problem().endsWith(refusal));
+        if (!group.isOpen(old)) {
+            System.out.printf("%tT group %d: %s is emptied%n", System.currentTimeMillis(), group.id, old);
+            restart(group, old, () -> group.wipe(old));
+        }
     }
 
     /** The group must work throughout the absence, with the operator's word only if it has no voter left that both remembers and kept running. The faults go on while the member is taken back. */
@@ -218,6 +241,7 @@ class SoakTest {
                 restart(group, forgetful, () -> {
                     if (Files.exists(group.disk(forgetful + "-old"))) {
                         group.rollBack(forgetful);
+                        rolledBack = forgetful;
                     }
                 });
             case DAMAGE ->
@@ -261,9 +285,9 @@ class SoakTest {
     }
 
     /** Returns the target. */
-    private static List<String> beginMove(TestGroup group, List<String> staying, String joining, Random random)
-            throws InterruptedException {
-        group.network.heal();
+    private List<String> beginMove(TestGroup group, List<String> staying, String joining, Random random)
+            throws IOException, InterruptedException {
+        heal(group);
         group.members().forEach(group::awaitOpen);
         var target = Stream.concat(staying.stream(), Stream.of(joining)).toList();
         group.start(joining);
