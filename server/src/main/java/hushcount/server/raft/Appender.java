@@ -1,8 +1,10 @@
 package hushcount.server.raft;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A leader's thread for one follower. It keeps one batch of entries in flight, and beside it one heartbeat on the control
  * lane, so that a slow disk or link does not look like a dead node. Only an answer to a batch raises the match index.
+ * A heartbeat that is overdue makes room for the next, but its answer still counts.
  */
 final class Appender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
@@ -31,10 +34,14 @@ final class Appender extends LogAppenderBase {
     private final ReplicaParts parts;
     private final Health health;
     private final MemberChange change;
+    private final Stalls stalls;
     private final String node;
     private final long term;
     private final long heartbeatNanos;
+    private final long answerNanos;
     private final Semaphore wakeUps = new Semaphore(0);
+    /** A dozen at most, since they time out. */
+    private final Queue<Call> overdueHeartbeats = new ArrayDeque<>();
 
     private @Nullable Call batch;
     private @Nullable Call heartbeat;
@@ -57,14 +64,17 @@ final class Appender extends LogAppenderBase {
             FollowerInfo follower,
             ReplicaParts parts,
             Health health,
-            MemberChange change) {
+            MemberChange change,
+            Stalls stalls) {
         super(server, state, follower);
         this.parts = parts;
         this.health = health;
         this.change = change;
+        this.stalls = stalls;
         this.node = follower.getId().toString();
         this.term = server.getInfo().getCurrentTerm();
         this.heartbeatNanos = parts.link().tuning().heartbeat().toNanos();
+        this.answerNanos = parts.link().tuning().electionTimeout().toNanos();
     }
 
     @Override
@@ -72,16 +82,26 @@ final class Appender extends LogAppenderBase {
         // Ratis admits a newcomer only after this; here, the match index alone says whether it has caught up.
         getFollower().setAttemptedToInstallSnapshot();
         while (leads()) {
+            long beganNanos = System.nanoTime();
             try {
-                step();
-            } catch (RaftLogIOException | RuntimeException e) {
-                // Not passed on, since Ratis would then treat the follower as a newcomer for the rest of the term.
-                recover(e);
+                stepAndWait();
+            } finally {
+                // A round takes a heartbeat at most, unless this node stalls.
+                stalls.waitedSince(beganNanos);
             }
-            long wait = heartbeat == null ? nextHeartbeatNanos - System.nanoTime() : heartbeatNanos;
-            if (wakeUps.tryAcquire(wait, TimeUnit.NANOSECONDS)) {
-                wakeUps.drainPermits();
-            }
+        }
+    }
+
+    private void stepAndWait() throws InterruptedException {
+        try {
+            step();
+        } catch (RaftLogIOException | RuntimeException e) {
+            // Not passed on, since Ratis would then treat the follower as a newcomer for the rest of the term.
+            recover(e);
+        }
+        long dueNanos = heartbeat == null ? nextHeartbeatNanos : heartbeat.sentNanos() + answerNanos;
+        if (wakeUps.tryAcquire(Math.min(dueNanos - System.nanoTime(), heartbeatNanos), TimeUnit.NANOSECONDS)) {
+            wakeUps.drainPermits();
         }
     }
 
@@ -115,11 +135,7 @@ final class Appender extends LogAppenderBase {
             batch = null;
             batchAnswered(answered);
         }
-        if (heartbeat != null && heartbeat.reply().isDone()) {
-            Call answered = heartbeat;
-            heartbeat = null;
-            heartbeatAnswered(answered);
-        }
+        takeHeartbeatAnswers();
         long match = getFollower().getMatchIndex();
         if (ownDiskHangs(match)) {
             nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
@@ -134,6 +150,21 @@ final class Appender extends LogAppenderBase {
             nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
             announcedCommit = commit;
             heartbeat = send(GroupLink.Method.HEARTBEAT, getPrevious(match + 1), List.of());
+        }
+    }
+
+    private void takeHeartbeatAnswers() {
+        while (!overdueHeartbeats.isEmpty() && overdueHeartbeats.peek().reply().isDone()) {
+            heartbeatAnswered(overdueHeartbeats.remove());
+        }
+        Call last = heartbeat;
+        if (last != null && last.reply().isDone()) {
+            heartbeat = null;
+            heartbeatAnswered(last);
+        } else if (last != null && System.nanoTime() - last.sentNanos() >= answerNanos) {
+            heartbeat = null;
+            overdueHeartbeats.add(last);
+            reviewNewcomer();
         }
     }
 
@@ -199,7 +230,8 @@ final class Appender extends LogAppenderBase {
             return null;
         }
         var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(parts.link().route(parts.link().self(), node))
+                .setServerRequest(parts.link().route(parts.link().self(), node).toBuilder()
+                        .setTimeoutMs(stalls.measured().toMillis()))
                 .setLeaderTerm(term)
                 .setLeaderCommit(commit)
                 .setInitializing(isNewcomer())
@@ -212,7 +244,13 @@ final class Appender extends LogAppenderBase {
         }
         long now = System.nanoTime();
         var reply = parts.link().call(method, node, request.build(), AppendEntriesReplyProto.parser());
-        var _ = reply.whenComplete((_, _) -> wakeUps.release());
+        var _ = reply.whenComplete((_, failure) -> {
+            // Here, since the lead and this thread may be gone by then.
+            if (failure == null && method == GroupLink.Method.HEARTBEAT) {
+                stalls.waitedSince(now);
+            }
+            wakeUps.release();
+        });
         return new Call(lastIndex, now, reply);
     }
 
@@ -233,9 +271,8 @@ final class Appender extends LogAppenderBase {
 
     private void heartbeatAnswered(Call call) {
         AppendEntriesReplyProto reply = fromFollower(call);
-        // Ratis gives up on a silent newcomer only in this call or when idle, and changes no members until then.
-        if (isNewcomer() && (reply == null || change.isCalledOff())) {
-            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        if (reply == null || change.isCalledOff()) {
+            reviewNewcomer();
         }
         if (reply == null) {
             return;
@@ -244,6 +281,13 @@ final class Appender extends LogAppenderBase {
         boolean current = batch == null && call.lastIndex() == getFollower().getMatchIndex();
         if (current && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
             resumeAt(reply.getNextIndex());
+        }
+    }
+
+    /** Ratis gives up on a silent newcomer only in this call or when idle, and changes no members until then. */
+    private void reviewNewcomer() {
+        if (isNewcomer()) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
 

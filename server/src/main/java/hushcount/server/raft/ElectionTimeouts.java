@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.env.Environment;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ratis's time-outs, stretched while the group has no leader and votes are slow. A vote must be synced, and Ratis drops one
  * that takes longer than a round. The stretched range is wide, since two that stand within one sync split the vote.
+ * They also allow for recent {@link Stalls}, with or without a leader.
  */
 final class ElectionTimeouts implements DivisionProperties {
     private final DivisionProperties usual;
     private final Duration longest;
+    private final Stalls stalls;
     private final BooleanSupplier knowsLeader;
     private final Runnable whenStretched;
     /** Ratis reads the least and then the most, and fails if that has fallen below it meanwhile. */
@@ -25,8 +28,13 @@ final class ElectionTimeouts implements DivisionProperties {
     ElectionTimeouts(DivisionProperties usual, Tuning tuning, BooleanSupplier knowsLeader, Runnable whenStretched) {
         this.usual = usual;
         this.longest = tuning.patience();
+        this.stalls = new Stalls(Environment.SYSTEM, tuning);
         this.knowsLeader = knowsLeader;
         this.whenStretched = whenStretched;
+    }
+
+    Stalls stalls() {
+        return stalls;
     }
 
     /** A candidate tells its voters, so that they leave it the time. */
@@ -60,16 +68,17 @@ final class ElectionTimeouts implements DivisionProperties {
 
     @Override
     public TimeDuration minRpcTimeout() {
-        long stretched = stretchedNanos();
+        long stretched = Math.max(stretchedNanos(), stalls.allowance().toNanos());
         lastLeastNanos.set(stretched);
         return stretched == 0 ? usual.minRpcTimeout() : TimeDuration.valueOf(stretched, TimeUnit.NANOSECONDS);
     }
 
     @Override
     public TimeDuration maxRpcTimeout() {
-        long stretched = Math.max(stretchedNanos(), lastLeastNanos.get());
+        long least = Math.max(stalls.allowance().toNanos(), lastLeastNanos.get());
+        long stretched = Math.max(2 * stretchedNanos(), least * 4 / 3);
         lastLeastNanos.remove();
-        return stretched == 0 ? usual.maxRpcTimeout() : TimeDuration.valueOf(2 * stretched, TimeUnit.NANOSECONDS);
+        return stretched == 0 ? usual.maxRpcTimeout() : TimeDuration.valueOf(stretched, TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -82,7 +91,7 @@ final class ElectionTimeouts implements DivisionProperties {
         return usual.rpcSlownessTimeout();
     }
 
-    /** The least time-out; 0 if the usual one will do. */
+    /** The least time-out that slow votes need; 0 if the usual one will do. */
     private synchronized long stretchedNanos() {
         if (knowsLeader.getAsBoolean()) {
             slowestVoteNanos = 0;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
@@ -83,7 +84,11 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
 
     /** Asks for a replica's standing, after it has moved to the given term if it was behind. Empty if it is silent. */
     CompletableFuture<Optional<ReplicaStanding>> standing(String node, long leastTerm) {
-        return send(Method.STANDING, node, withNumber(leastTerm))
+        return standing(node, leastTerm, tuning.electionTimeout());
+    }
+
+    CompletableFuture<Optional<ReplicaStanding>> standing(String node, long leastTerm, Duration timeout) {
+        return peers.call(Peers.Lane.CONTROL, node, Method.STANDING.number, withNumber(leastTerm), timeout)
                 .thenApply(reply -> Optional.of(ReplicaStanding.decode(reply)))
                 .exceptionally(_ -> Optional.empty());
     }
@@ -167,7 +172,7 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     private CompletableFuture<byte[]> send(Method method, String node, byte[] request) {
         return switch (method) {
             case APPEND -> peers.call(Peers.Lane.REPLICATION, node, method.number, request, tuning.patience());
-            case VOTE -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.patience());
+            case VOTE, HEARTBEAT -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.patience());
             default -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.electionTimeout());
         };
     }

@@ -57,6 +57,7 @@ final class Inbox {
         if (later.isPresent()) {
             return depose(later.getAsLong());
         }
+        noteAllowance(request);
         if (isTooFarBehind()) {
             throw new IOException("too many entries are waiting to be applied");
         }
@@ -99,7 +100,12 @@ final class Inbox {
         if (later.isPresent()) {
             return depose(later.getAsLong());
         }
+        noteAllowance(request);
         return division.getRaftServer().appendEntriesAsync(request);
+    }
+
+    private void noteAllowance(AppendEntriesRequestProto request) {
+        timeouts.stalls().told(Duration.ofMillis(request.getServerRequest().getTimeoutMs()));
     }
 
     /** A candidate that asks for a vote to be {@linkplain Canvass confirmed} does not wait for the disk again. */

@@ -81,7 +81,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
                                 TermIndex.valueOf(request.getCandidateLastEntry()))) {
             throw new IOException("the restart gate keeps this replica from standing");
         }
-        var reply = request.getPreVote() ? await(ask(request)) : seekVote(request);
+        var reply = request.getPreVote() ? seekPreVote(request) : seekVote(request);
         // Ratis would shut a removed member down, which is the caller's decision, and would discard an empty voter's
         // vote, which the gate has made safe and a seeded group needs.
         return reply.toBuilder().clearShouldShutdown().clearLastEntry().build();
@@ -101,7 +101,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         // No other call hands over a new leader's state before it writes its first entry.
         RatisInjector.keepOldVoters(server, state);
-        return new Appender(server, state, follower, parts, health, change);
+        return new Appender(server, state, follower, parts, health, change, timeouts.get().stalls());
     }
 
     @Override
@@ -142,6 +142,17 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public void close() {}
+
+    /** It needs no disk, so a late answer comes from a member that has stalled. */
+    private RequestVoteReplyProto seekPreVote(RequestVoteRequestProto request) throws IOException {
+        long startNanos = System.nanoTime();
+        var answer = ask(request);
+        var _ = answer.thenRun(() -> {
+            timeouts.get().stalls().waitedSince(startNanos);
+            timeouts.get().voteTookSince(startNanos);
+        });
+        return await(answer);
+    }
 
     private RequestVoteReplyProto seekVote(RequestVoteRequestProto request) throws IOException {
         long startNanos = System.nanoTime();

@@ -55,6 +55,9 @@ final class RatisInjector {
                     () -> division.getInfo().getLeaderId() != null,
                     () -> isFirstElection.set(false));
             field(division, "divisionProperties").set(division, timeouts);
+            // How long a leader that lost its majority keeps from standing. Its setting is also the limit for pauses.
+            field(division, "leaderStepDownWaitTime")
+                    .set(division, RatisSettings.time(tuning.longestElectionTimeout()));
             return timeouts;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis holds its time-outs differently", e);

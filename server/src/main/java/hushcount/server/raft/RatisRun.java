@@ -4,6 +4,8 @@ import hushcount.env.Environment;
 import hushcount.env.Signal;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -172,6 +174,12 @@ final class RatisRun implements MachineDriver.Run {
 
     long term() {
         return division.getInfo().getCurrentTerm();
+    }
+
+    /** How long a live member may take to answer, as things are. */
+    Duration answerTime() {
+        return Collections.max(
+                List.of(link.tuning().electionTimeout(), timeouts.stalls().allowance()));
     }
 
     long commitIndex() {

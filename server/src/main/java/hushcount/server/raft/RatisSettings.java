@@ -17,6 +17,7 @@ final class RatisSettings {
     static final int MOST_RECORD_BYTES = Replica.MAX_ENTRY_BYTES + 1024;
 
     private static final int CAUGHT_UP_ENTRIES = 32;
+    private static final Duration NEVER = Duration.ofDays(365);
 
     private RatisSettings() {}
 
@@ -33,12 +34,11 @@ final class RatisSettings {
             RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
                     properties, time(tuning.heartbeat().multipliedBy(2)));
         }
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-                properties, time(tuning.longestElectionTimeout()));
         RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.voteTimeout()));
         RaftServerConfigKeys.setStagingCatchupGap(properties, CAUGHT_UP_ENTRIES);
-        // By default a long pause of the process closes the server.
-        RaftServerConfigKeys.setCloseThreshold(properties, time(Duration.ofDays(365)));
+        // By default a long pause of the process closes the server, and a shorter one ends its lead whatever the time-outs.
+        RaftServerConfigKeys.setCloseThreshold(properties, time(NEVER));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, time(NEVER));
 
         // Proposals sets the limits. Ratis leaks a permit with each refusal, and in the end would refuse everything.
         RaftServerConfigKeys.Write.setElementLimit(properties, Integer.MAX_VALUE);
@@ -51,7 +51,7 @@ final class RatisSettings {
         return properties;
     }
 
-    private static TimeDuration time(Duration duration) {
+    static TimeDuration time(Duration duration) {
         return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

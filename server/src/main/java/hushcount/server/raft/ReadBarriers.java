@@ -77,7 +77,7 @@ final class ReadBarriers {
         agrees.accept(link.self());
         var calls = members.all().stream()
                 .filter(node -> !node.equals(link.self()))
-                .map(node -> link.standing(node, 0)
+                .map(node -> link.standing(node, 0, run.answerTime())
                         .thenAccept(answer -> answer.filter(
                                         standing -> standing.gate() != Gate.State.NO_FLOOR && standing.term() <= term)
                                 .ifPresent(_ -> agrees.accept(node))))

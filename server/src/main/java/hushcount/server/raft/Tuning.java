@@ -34,6 +34,16 @@ record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWind
         return electionTimeout.multipliedBy(12);
     }
 
+    /** How long a false alarm counts among the {@link Stalls}. */
+    Duration stallMemory() {
+        return electionTimeout.multipliedBy(60);
+    }
+
+    /** The most that false alarms stretch the election time-out to. */
+    Duration longestAllowance() {
+        return electionTimeout.multipliedBy(6);
+    }
+
     /** How often a leader asks whether all its voters are alive. */
     Duration rollCall() {
         return electionTimeout.multipliedBy(3);

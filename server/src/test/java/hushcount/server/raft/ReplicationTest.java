@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -49,9 +50,10 @@ class ReplicationTest extends RaftContract {
         }
     }
 
+    /** A sole member, since no pause of the test can take its lead, and with it the queue. */
     @Test
     void aFullQueueRefusesBatchesButNotSeals() {
-        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a").startAll()) {
             String leader = group.leader();
             Replica replica = group.node(leader).replica();
             List<CompletableFuture<byte[]>> batches;
@@ -65,6 +67,22 @@ class ReplicationTest extends RaftContract {
             }
             assertThatThrownBy(batches.getLast()::join).hasCauseInstanceOf(BusyException.class);
             assertThat(ByteBuffer.wrap(seal.join()).getLong()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void aQueueOfTheLargestEntriesAndASealReachEveryCopy() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.await("one leader to commit them all", () -> {
+                Replica leader = group.node(group.leader()).replica();
+                var answers = Stream.concat(Collections.nCopies(4, Replica.MAX_ENTRY_BYTES).stream(), Stream.of(SMALL))
+                        .map(bytes -> leader.propose(new byte[bytes]))
+                        .toArray(CompletableFuture<?>[]::new);
+                return CompletableFuture.allOf(answers)
+                        .handle((_, failure) -> failure == null)
+                        .join();
+            });
+            group.assertNothingLost();
         }
     }
 

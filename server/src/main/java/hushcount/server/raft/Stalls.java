@@ -1,0 +1,88 @@
+package hushcount.server.raft;
+
+import hushcount.env.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+
+/**
+ * The recent false alarms of a group: times when a member was silent for over an election time-out, and then proved to be
+ * alive. One is a mishap, and changes nothing. From the second on, the group allows for the next.
+ */
+final class Stalls {
+    private record Stall(long endedNanos, long nanos) {}
+
+    private final Clock clock;
+    private final Tuning tuning;
+    /** They do not overlap, so their memory bounds their number. */
+    private final Deque<Stall> recent = new ArrayDeque<>();
+
+    private long toldNanos;
+    private long toldUntilNanos;
+
+    Stalls(Clock clock, Tuning tuning) {
+        this.clock = clock;
+        this.tuning = tuning;
+        toldUntilNanos = clock.nanoTime();
+    }
+
+    /** A wait for a live member, or for this one's own processor, has ended. */
+    void waitedSince(long beganNanos) {
+        long now = clock.nanoTime();
+        long nanos = now - beganNanos;
+        if (nanos > tuning.electionTimeout().toNanos()) {
+            add(new Stall(now, nanos));
+        }
+    }
+
+    /** What this replica's own stalls call for; zero if nothing. Only this is told to others, so that no rumour keeps itself alive. */
+    synchronized Duration measured() {
+        forgetOld();
+        if (recent.size() < 2) {
+            return Duration.ZERO;
+        }
+        long most = tuning.longestAllowance().toNanos();
+        // A longer one is an outage, for which an election is right.
+        return recent.stream()
+                .map(Stall::nanos)
+                .filter(nanos -> nanos <= most)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .map(secondLongest -> Duration.ofNanos(Math.min(2 * secondLongest, most)))
+                .orElse(Duration.ZERO);
+    }
+
+    /** A leader has said what it has {@link #measured}. */
+    void told(Duration allowance) {
+        if (allowance.isPositive()) {
+            synchronized (this) {
+                toldNanos = allowance.toNanos();
+                toldUntilNanos = clock.nanoTime() + tuning.stallMemory().toNanos();
+            }
+        }
+    }
+
+    /** The silence to allow before a member is doubted; zero if the usual time-out will do. */
+    synchronized Duration allowance() {
+        return Duration.ofNanos(Math.max(measured().toNanos(), clock.nanoTime() - toldUntilNanos < 0 ? toldNanos : 0));
+    }
+
+    private synchronized void add(Stall stall) {
+        forgetOld();
+        Stall last = recent.peekLast();
+        // One stall holds up several calls.
+        if (last != null && stall.endedNanos() - stall.nanos() - last.endedNanos() < 0) {
+            recent.removeLast();
+            recent.add(new Stall(last.endedNanos(), Math.max(last.nanos(), stall.nanos())));
+        } else {
+            recent.add(stall);
+        }
+    }
+
+    private void forgetOld() {
+        recent.removeIf(stall ->
+                clock.nanoTime() - stall.endedNanos() > tuning.stallMemory().toNanos());
+    }
+}
