@@ -7,7 +7,9 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - `declare-lost` while a minute is agreed and no counter has come as far. `declare-dead` after two of three disk images were put back.
 - No test has a voter that forgets during a late vote.
 - A slow clock with five nodes, or beside `add-node`.
-- Shown: `SoakTest` with two members fails on the seeds 9101 and 9102 in 120 rounds. Both replicas wait after an old disk and a restart of all, and nothing is lost. The cause is probably the rule for a retired pair ([L16](bugs/L16.md)), which the test does not expect.
+- Shown once: a restarted replica keeps a floor that only a silent member's log reaches, also after `declare-dead`. The gate fences a silent leader only while it has no floor at all.
+- Seen once: `declare-dead` blames "damaged or copied" folders where one of two members is dead, as after growth from one node, and does not name `declare-lost`.
+- By reading, `RatisRun.standing` reads the voters without Ratis's lock, and could give the newest log with older voters while a repeated batch is taken.
 - Witnesses' adoption while the controller grows; leases through cells' heads.
 - A power cut just after a split, while both followers lack the child's first state. A resumed node's stale report may end a counter's move early.
 - Not run by the last tester of the core: over 12 nodes, cells, full memory, overload, counters in scratch files, sync errors that pass, a steady clock that freezes, a rollback of all disks.

@@ -23,7 +23,15 @@ no member was left out, and no leader was lost. Leaders were lost 2 and 9 times 
 **Moves for memory.** Four nodes of 1,400 MiB were filled under load, and two more were added. Events got `retry` for about 45 s while three or four nodes were full, as is documented.
 Four ledger copies then moved within two minutes. `status` showed a shard without a leader twice, for one poll of 2 s each, no member was left out, and releases went on.
 
-**Still open.** Nodes that are starved for a second elect anew. Time-outs that grow after a false alarm would end that, but would also slow the next real failover, and were not tried.
-The stalls of 100 s were shards without a leader while all their nodes were up. That fits a load at the lowest priority, which [H20](H20.md) has mended, but they were not brought about.
+**Starved nodes kept electing.** The time-outs were fixed, a heartbeat's answer was dropped after 0.7 s, a slow pre-vote never counted, and Ratis made a leader step down after any pause of 0.9 s.
 
-**Tests.** `FileCopierTest.aPieceThatComesLateDoesNotCostTheWholeCopy`. `StarvedGroupTest` is expected to fail.
+**Fix.** A leader or candidate notes each silence of over 0.7 s that ends in an answer, and its own (`Stalls`). From the second within 42 s, the group's time-outs are twice the second longest, and 4.2 s at most. The leader tells its followers with each message.
+Silences of over 4.2 s do not count, so repeated outages do not slow a failover. Late answers count, slow pre-votes stretch an election as slow votes do, reads wait as long, and a pause alone no longer ends a lead. The simulation's model keeps fixed time-outs.
+
+**Seen.** Three nodes were stopped in turn for 1 to 1.6 s, every 2 s. Their groups had 2 elections in the first 20 s and none in the next 40. After 86 s of calm, verdicts came 1.1 s after a kill.
+
+**Cost.** The first stalls still cost elections, since they look like a death. A real failover can take 11 s until up to 84 s after the last one.
+
+**Not shown.** The stalls of 100 s were shards without a leader while all their nodes were up. That fits a load at the lowest priority, which [H20](H20.md) has mended, but they were not brought about.
+
+**Tests.** `FileCopierTest.aPieceThatComesLateDoesNotCostTheWholeCopy`, `StarvedGroupTest` and `StallsTest`.

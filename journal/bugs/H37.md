@@ -18,5 +18,5 @@ the restarted replica cannot tell "I never had that entry" from "I acknowledged 
 
 **Cost.** Two small calls every 0.7 s from a replica that nobody calls.
 
-**Tests.** `OrdealsTest`, now on all its seeds; `FaultDuringRestartTest` on Ratis, where the returning disk is old; `TestimonyTest`.
+**Tests.** `OrdealsTest`, now on all its seeds; `FaultDuringRestartTest` on Ratis, where the returning disk is old; `TestimonyTest`. Two cases of `FaultDuringRestartTest` show what is left, and are expected to fail.
 On three real nodes under heavy other load, verdicts came again 22 s after the restart with failing writes, and 34 s with dropped calls.

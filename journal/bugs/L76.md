@@ -19,7 +19,7 @@ A log in which 2.0.0 has already dropped the old voters too early looks like any
 **A twin.** A follower of Ratis forgets every change of voters from a batch's first entry on. If it holds the whole batch, as when one that timed out arrives after its repeat, its log keeps the later changes, and it
 goes by voters that its log has replaced. `Inbox` passes such a batch on without its entries. This was found by reading, and shown only with hand-made messages.
 
-**The model.** It already began a term as the product now does. It now also sends leavers nothing once the change ends, and does not let them stand, both as in Ratis.
+**The model.** It already began a term as the product now does. It now also sends leavers nothing once the change ends, as in Ratis.
 
 **Cost.** A leader that is elected during a change needs most of the old voters for one more entry, as it did for its election. A sole voter that loses its first newcomer in mid-change elects itself again and again until that one is back.
 The fix sets two more private fields of Ratis.
@@ -29,5 +29,4 @@ The fix sets two more private fields of Ratis.
 **Tests.** `ElectionDuringMoveTest` runs on Ratis and on the model; its three moves fail on Ratis without the fix. So does `LateBatchTest` without its own.
 On processes, the side of the new voters acknowledged 90 events beside the other's 300 before the fix, and none after it.
 
-**Seen on the way, and not fixed.** Ratis does not let a voter that is leaving stand. If the leader dies while only the leaver has the joint entry, the leaver refuses its vote to the shorter logs, and the group has no leader.
-That showed in one process, both with and without this fix.
+**Seen on the way.** Ratis does not let a voter that is leaving stand, which was [H58](H58.md).

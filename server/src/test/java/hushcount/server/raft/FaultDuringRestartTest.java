@@ -1,13 +1,19 @@
 package hushcount.server.raft;
 
 import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
+import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -19,6 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
 class FaultDuringRestartTest {
+    private static final String LED = "a leader while two sound disks are up";
+
     @TempDir
     Path root;
 
@@ -41,8 +49,7 @@ class FaultDuringRestartTest {
             group.assertNothingLost();
             String victim = group.leader().equals("b") == victimLeads ? "b" : "c";
 
-            // Every start must first delete this draft.
-            Path draft = group.files(victim, "raft-meta").getFirst().resolveSibling("segment.tmp");
+            Path draft = draftOf(group, victim);
             if (diskFails) {
                 Files.createDirectories(draft.resolve("obstacle"));
                 group.node(victim).machine().failNextApply.set(true);
@@ -61,5 +68,64 @@ class FaultDuringRestartTest {
             group.network.heal();
             group.assertNothingLost();
         }
+    }
+
+    @Test
+    @KnownBug(ids = "H37", shownBy = LED)
+    void theyDoSoIfTheNodeWithTheFailingDiskRestartsToo() throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            group.stop("a", "b");
+            Files.createDirectories(draftOf(group, "b").resolve("obstacle"));
+
+            group.start("b");
+            group.start("a");
+
+            assertLed(group);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "H37", shownBy = LED, byChance = true)
+    void theyDoSoIfOnlyTheFailingDiskHasTheNewestEntry() throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String victim = group.leader();
+            String restarting = group.others(victim).getFirst();
+            TestGroup.Node leader = group.node(victim);
+            RatisRun run = ((RatisReplica) leader.replica()).supervisor().run().orElseThrow();
+            group.stop(restarting);
+            var mayApply = new CompletableFuture<>();
+            leader.machine().mayApply = mayApply;
+            try {
+                long shared = run.commitIndex() + 1;
+                var _ = run.propose(NumberList.entry(0, SMALL));
+                group.await("the commit", () -> run.commitIndex() >= shared);
+                group.network.dropLane(Peers.Lane.REPLICATION);
+                var _ = run.propose(NumberList.entry(0, SMALL));
+                group.await("the sync", () -> run.lastSynced().getIndex() > shared);
+                Files.createDirectories(draftOf(group, victim).resolve("obstacle"));
+                leader.machine().failNextApply.set(true);
+            } finally {
+                mayApply.complete(null);
+            }
+            group.awaitRole(victim, ReplicaStatus.Role.STOPPED);
+            group.network.heal();
+
+            group.start(restarting);
+
+            assertLed(group);
+        }
+    }
+
+    /** Every start must first delete this draft. */
+    private static Path draftOf(TestGroup group, String node) throws IOException {
+        return group.files(node, "raft-meta").getFirst().resolveSibling("segment.tmp");
+    }
+
+    private static void assertLed(TestGroup group) {
+        assertThat(Eventually.holdsWithin(TestGroup.TUNING.longMending(), () -> group.tryWrite(SMALL)))
+                .as(LED)
+                .isTrue();
     }
 }

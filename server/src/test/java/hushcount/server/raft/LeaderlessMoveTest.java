@@ -3,7 +3,9 @@ package hushcount.server.raft;
 import static hushcount.server.raft.StalledMove.NEWCOMER;
 import static hushcount.server.raft.TestGroup.SMALL;
 
+import java.io.IOException;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,26 @@ class LeaderlessMoveTest extends RaftContract {
             group.write(3, SMALL);
 
             group.start(move.leader());
+            move.finish();
+        }
+    }
+
+    /** A restarted replica takes its floor from the leaver's log, and so neither stands nor votes for a shorter one. */
+    @ParameterizedTest(name = "all restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void theyDoSoIfTheLeaderReturnsWithoutTheEntry(boolean allRestart) throws IOException {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            var move = StalledMove.in(group);
+            move.sendJointEntryOnlyTo(Set.of(move.leaving()));
+            group.awaitOpen(NEWCOMER);
+            String[] restarting = allRestart ? group.running().toArray(String[]::new) : new String[] {move.leader()};
+            group.stop(restarting);
+            group.wipe(move.leader());
+            Stream.of(restarting).forEach(group::start);
+            group.network.heal();
+
+            group.write(3, SMALL);
+
             move.finish();
         }
     }
