@@ -28,7 +28,7 @@ Four ledger copies then moved within two minutes. `status` showed a shard withou
 **Fix.** A leader or candidate notes each silence of over 0.7 s that ends in an answer, and its own (`Stalls`). From the second within 42 s, the group's time-outs are twice the second longest, and 4.2 s at most. The leader tells its followers with each message.
 Silences of over 4.2 s do not count, so repeated outages do not slow a failover. Late answers count, slow pre-votes stretch an election as slow votes do, reads wait as long, and a pause alone no longer ends a lead. The simulation's model keeps fixed time-outs.
 
-**Seen.** Three nodes were stopped in turn for 1 to 1.6 s, every 2 s. Their groups had 2 elections in the first 20 s and none in the next 40. After 86 s of calm, verdicts came 1.1 s after a kill.
+**Seen.** Three nodes were stopped in turn for 1 to 1.6 s, every 2 s. Their groups had 79 elections in 60 s before the fix. After it they had 2 in the first 20 s, and none in the next 40. After 86 s of calm, verdicts came 1.1 s after a kill.
 
 **Cost.** The first stalls still cost elections, since they look like a death. A real failover can take 11 s until up to 84 s after the last one.
 

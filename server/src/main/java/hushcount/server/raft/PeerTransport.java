@@ -101,7 +101,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         // No other call hands over a new leader's state before it writes its first entry.
         RatisInjector.keepOldVoters(server, state);
-        return new Appender(server, state, follower, parts, health, change, timeouts.get().stalls());
+        return new Appender(
+                server, state, follower, parts, health, change, timeouts.get().stalls());
     }
 
     @Override

@@ -145,8 +145,7 @@ final class RatisInjector {
         Constructor<?> make =
                 change.getClass().getDeclaredConstructor(newVoters.getType(), newVoters.getType(), long.class);
         make.setAccessible(true);
-        return make.newInstance(
-                field(change, "oldConf").get(change), newVoters.get(change), change.getLogEntryIndex());
+        return make.newInstance(field(change, "oldConf").get(change), newVoters.get(change), change.getLogEntryIndex());
     }
 
     private static Field field(Object owner, String name) throws NoSuchFieldException {

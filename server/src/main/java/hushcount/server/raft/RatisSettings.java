@@ -36,7 +36,8 @@ final class RatisSettings {
         }
         RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.voteTimeout()));
         RaftServerConfigKeys.setStagingCatchupGap(properties, CAUGHT_UP_ENTRIES);
-        // By default a long pause of the process closes the server, and a shorter one ends its lead whatever the time-outs.
+        // By default a long pause of the process closes the server, and a shorter one ends its lead whatever the
+        // time-outs.
         RaftServerConfigKeys.setCloseThreshold(properties, time(NEVER));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, time(NEVER));
 

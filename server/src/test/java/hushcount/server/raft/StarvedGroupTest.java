@@ -34,9 +34,11 @@ class StarvedGroupTest {
             assertThat(Eventually.holdsWithin(manyRounds, () -> !leader.isLeader()))
                     .as("whether members that all answer, but slowly, lost their leader again")
                     .isFalse();
-            group.await("a read", () -> leader.readBarrier()
-                    .handle((_, failure) -> failure == null)
-                    .join());
+            group.await(
+                    "a read",
+                    () -> leader.readBarrier()
+                            .handle((_, failure) -> failure == null)
+                            .join());
             group.assertNothingLost();
         }
     }
