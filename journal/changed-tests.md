@@ -269,3 +269,13 @@ That reader's version keeps the order, and adds `--no-backup` when `abandon-day`
 `ReadQueueTest` was written anew for the queue's new interface ([H21](bugs/H21.md)). It has ten nodes where it had one, with the same load and the same demands, but two reads where four showed the order of arrival.
 
 `IngestTest.aReasonNamesNoOptionOfTheParser` sent an event with a long name, which is now sound ([R41](bugs/R41.md)). It sends that name in a look-up, which still refuses it. Neither change has had a second reader.
+
+## Starved groups, full queues and retired pairs
+
+None of these has had a second reader.
+
+| Test | Change |
+|---|---|
+| `StarvedGroupTest` ([H18](bugs/H18.md)) | **Weaker in one way:** it demanded that the first leader outlasts a sudden silence of five time-outs. That cannot be told from a cut, after which a calm group must fail over at once. It now demands that the first leader to acknowledge a write during the same slowness stays for the same 50 time-outs, confirms a read, and loses nothing. |
+| `ReplicationTest.aFullQueueRefusesBatchesButNotSeals` | It failed 13 times in 80 on one busy core, where pauses of the test's own process, such as 0.49 s of garbage collection, outlasted the time-out of 0.4 s and took the lead. It now has a sole member, and the same assertions. A new test has three members commit the same entries. |
+| `SoakTest` with two members | It expected every gate to open, but a restarted pair with retired files waits by design ([L16](bugs/L16.md)). Only if it has just rolled that member back, and the other gives exactly that reason, it now empties the member. All later checks are the same. |
