@@ -112,7 +112,8 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
             System.out.println(folder.day() + " is past the retention, and left out.");
             return false;
         }
-        if (plan != null) {
+        boolean shardsFirst = plan != null && plan.status() == DayBackups.SHARDS_FIRST;
+        if (plan != null && !shardsFirst) {
             plan.require();
         }
         // Only the cluster can read from the plan how many shards the day has.
@@ -127,7 +128,11 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
             }
         }
         if (failed > 0) {
-            throw new Failure(failed + " of its " + shards + " counter shards failed, and the others are restored");
+            throw new Failure(failed + " of its " + shards + " counter shards failed, "
+                    + (shardsFirst ? "so the day keeps the earlier end that it had" : "and the others are restored"));
+        }
+        if (shardsFirst) {
+            send(folder, folder.plan()).require();
         }
         return true;
     }

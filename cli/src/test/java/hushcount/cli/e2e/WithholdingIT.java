@@ -216,6 +216,37 @@ class WithholdingIT {
 
     @Test
     void aBackupHoldsTheEndOfTheDayThatTheDisksWereRolledBackInto() throws IOException {
+        Path backups = rollBackIntoADayThatIsBackedUp();
+        drill.run("admin", "restore", backups).ok();
+        drill.assertUnchanged();
+    }
+
+    @Test
+    void anInterruptedOrDamagedRestoreLeavesTheShorterDayReadable() throws IOException {
+        Path backups = rollBackIntoADayThatIsBackedUp();
+        assertThatThrownBy(() -> upload(backups, "2026-03-06.plan", "2026-03-06.plan"))
+                .hasMessageContaining("keeps its shorter");
+        upload(backups, "2026-03-06.0", "2026-03-06.0");
+        drill.assertUnchanged(START, MIDNIGHT);
+
+        List<Path> twoShards =
+                List.of(backups.resolve("2026-03-06/2026-03-06.5"), backups.resolve("2026-03-06/2026-03-06.6"));
+        for (Path file : twoShards) {
+            damage(file);
+        }
+        drill.run("admin", "restore", backups).failsWith("2 of its 48", "keeps the earlier end");
+        assertThatThrownBy(() -> upload(backups, "2026-03-06.plan", "2026-03-06.plan"))
+                .hasMessageContaining("keeps its shorter");
+        drill.assertUnchanged(START, MIDNIGHT);
+        assertThat(drill.readStatus(MIDNIGHT.plus(ofMinutes(1)))).isEqualTo(503);
+
+        // The same bit is flipped back, and parity rebuilds the other file.
+        damage(twoShards.getFirst());
+        drill.run("admin", "restore", backups).ok();
+        drill.assertUnchanged();
+    }
+
+    private Path rollBackIntoADayThatIsBackedUp() throws IOException {
         drill.restartAll(drill::saveDisk);
         drill.awaitSettled();
         drill.playMinute();
@@ -227,8 +258,7 @@ class WithholdingIT {
         drill.restartAll(node -> drill.rollBack(node, ""));
         assertHalted(tomorrow.minus(ofMinutes(1)));
         drill.abandonToday();
-        drill.run("admin", "restore", backups).ok();
-        drill.assertUnchanged();
+        return backups;
     }
 
     @ParameterizedTest

@@ -24,6 +24,8 @@ public interface DayBackups {
     String KEY_HEADER = "Hushcount-File-Key";
     /** With the value {@code true}, asks for {@link Upload#keepOwnToken}. */
     String KEEP_TOKEN_HEADER = "Hushcount-Keep-Own-Token";
+    /** The HTTP status that refuses a plan until its day's shards are in. */
+    int SHARDS_FIRST = 424;
 
     /**
      * What there is to back up.
@@ -71,6 +73,9 @@ public interface DayBackups {
 
     void export(String file, OutputStream out) throws IOException;
 
-    /** Gives the answer's body. A day's plan must come before its shards. */
+    /**
+     * Gives the answer's body. A day's plan must come before its shards, unless the cluster has the day with an earlier end; see
+     * {@link #SHARDS_FIRST}.
+     */
     Object restore(Upload upload, InputStream in) throws IOException;
 }

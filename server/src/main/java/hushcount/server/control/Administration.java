@@ -73,9 +73,16 @@ record Administration(
         };
     }
 
-    Decision restore(ClosedDay backup) {
+    Decision restore(Protocol.Restoration order) {
+        ClosedDay backup = order.day();
         String day = Minutes.formatDay(backup.day().number());
-        return new Decision(backup.restoreInto(state), "restore " + day, Map.of("restored", day));
+        ControllerState next = backup.restoreInto(state);
+        if (backup.replacesClosingIn(state) && !order.shardsAreIn()) {
+            throw new Refusal(
+                    DayBackups.SHARDS_FIRST,
+                    "The cluster keeps its shorter " + day + " until every counter shard of the longer one is in.");
+        }
+        return new Decision(next, "restore " + day, Map.of("restored", day));
     }
 
     Decision store(Protocol.NewCatalogue order) {

@@ -43,7 +43,7 @@ record ClosedDay(Day day, int firstMinute) {
         if (!Retention.admits(state, day.number())) {
             throw new Refusal(410, name + " is past the retention.");
         }
-        Optional<Day> known = old.day(day.number()).filter(listed -> listed.closing() != null);
+        Optional<Day> known = knownTo(state);
         ControllerState retaining =
                 day.number() < old.firstRetainedDay() ? state.with(old.retainingFrom(day.number())) : state;
         if (known.isPresent() && hasReleasesOf(known.get())) {
@@ -66,6 +66,15 @@ record ClosedDay(Day day, int firstMinute) {
         }
         // A cluster that was created again has only the shards that it began with.
         return CounterPlanner.grow(retaining, day.counterShards()).with(next);
+    }
+
+    /** Archives that end with the closing which it replaces would no longer be read, although they are sound. */
+    boolean replacesClosingIn(ControllerState state) {
+        return knownTo(state).filter(known -> !hasReleasesOf(known)).isPresent();
+    }
+
+    private Optional<Day> knownTo(ControllerState state) {
+        return state.schedule().day(day.number()).filter(listed -> listed.closing() != null);
     }
 
     /** The restored budget tells it. Without that, only a day that began after its midnight does; else it is 0. */

@@ -135,8 +135,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.ADMIN, new Order(operator, request));
     }
 
-    CompletableFuture<JsonNode> restore(String operator, ClosedDay day) {
-        return order(PeerMethod.RESTORE_DAY, new Protocol.Restoration(operator, day));
+    CompletableFuture<JsonNode> restore(Protocol.Restoration restoration) {
+        return order(PeerMethod.RESTORE_DAY, restoration);
     }
 
     CompletableFuture<JsonNode> restore(Protocol.ControllerRestoration restoration) {

@@ -230,7 +230,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.restore(order.day())));
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.restore(order)));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.ControllerRestoration order) {

@@ -1,9 +1,7 @@
 package hushcount.server.control;
 
-import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.counter.copy.DayOrigins;
-import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class FirstMinutes {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private record Question(Publication closing, CompletableFuture<byte[]> origin) {}
+    private record Question(Publication closing, CompletableFuture<Integer> origin) {}
 
     private final Peers peers;
     private final Set<Publication> checked = new HashSet<>();
@@ -53,7 +51,7 @@ final class FirstMinutes {
             return Optional.empty();
         }
         checked.add(last.closing());
-        int origin = Json.read(last.origin().join(), Integer.class);
+        int origin = last.origin().join();
         Schedule old = state.schedule();
         List<Day> days = old.days().stream()
                 .map(day -> last.closing().equals(day.closing()) && origin > day.firstMinute()
@@ -80,6 +78,6 @@ final class FirstMinutes {
         Publication closing = due.get(failures / holders.size() % due.size());
         String holder = holders.get(failures % holders.size());
         return new Question(
-                closing, peers.call(Peers.Lane.READS, holder, PeerMethod.DAY_ORIGIN, Json.write(closing), TIMEOUT));
+                closing, DayOrigins.ask(peers, holder, DayOrigins.SHARD, closing, TIMEOUT));
     }
 }

@@ -22,8 +22,12 @@ final class Protocol {
 
     record Order(String operator, AdminRequest request) {}
 
-    /** It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day. */
-    record Restoration(String operator, ClosedDay day) {}
+    /**
+     * It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day.
+     *
+     * @param shardsAreIn each counter shard was seen to have an archive that reaches the day's last release
+     */
+    record Restoration(String operator, ClosedDay day, boolean shardsAreIn) {}
 
     record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
 

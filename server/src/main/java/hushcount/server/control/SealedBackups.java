@@ -30,11 +30,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -130,7 +132,7 @@ public final class SealedBackups implements DayBackups {
             }
             Part part = parse(file);
             if (part.shard() == PLAN) {
-                await(controller.restore(upload.caller().name(), openJson(upload, in, ClosedDay.class)));
+                restorePlan(upload.caller().name(), openJson(upload, in, ClosedDay.class));
             } else {
                 View view = await(controller.freshView());
                 closedDay(part, view);
@@ -142,6 +144,24 @@ public final class SealedBackups implements DayBackups {
         } catch (IOException e) {
             throw new Refusal(503, file + " was not restored: " + e.getMessage() + ".");
         }
+    }
+
+    /** A longer archive proves the earlier end too, so the shards of such a day can go in while it is read. */
+    private void restorePlan(String operator, ClosedDay backup) {
+        try {
+            await(controller.restore(new Protocol.Restoration(operator, backup, false)));
+        } catch (Refusal refusal) {
+            if (refusal.status() != SHARDS_FIRST || !shardsAreIn(backup.day())) {
+                throw refusal;
+            }
+            await(controller.restore(new Protocol.Restoration(operator, backup, true)));
+        }
+    }
+
+    private boolean shardsAreIn(Day day) {
+        View view = await(controller.freshView());
+        Publication closing = Objects.requireNonNull(day.closing());
+        return IntStream.range(0, day.counterShards()).allMatch(shard -> archives.reaches(view, shard, closing));
     }
 
     private <T> T openJson(Upload upload, InputStream in, Class<T> type) throws IOException {

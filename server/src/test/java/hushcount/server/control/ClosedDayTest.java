@@ -105,6 +105,20 @@ class ClosedDayTest {
     }
 
     @Test
+    void aDayGetsItsLaterEndOnlyOnceEveryShardHasIt() {
+        publishThrough(LAST_OF_DAY - 10);
+        ControllerState survivor = cluster.state;
+        ClosedDay backup = backUp(DAY);
+        goOnFrom(survivor);
+        Administration controller = new Administration(
+                cluster.state, cluster.nodeReports, Minutes.startMillis(now), false, (_, _) -> Optional.empty());
+        assertThatThrownBy(() -> controller.restore(new Protocol.Restoration("root", backup, false)))
+                .hasMessageContaining("keeps its shorter");
+        cluster.commit(controller.restore(new Protocol.Restoration("root", backup, true)).next());
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
     void lostMinutesThatABackupMayHoldAreGivenUpOnlyAtTheOperatorsWord() {
         publishThrough(LAST_OF_DAY - 10);
         ControllerState old = cluster.state;

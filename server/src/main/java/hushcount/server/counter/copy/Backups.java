@@ -9,6 +9,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -40,6 +41,7 @@ public final class Backups {
     private static final int VERSION = 1;
     private static final String KIND = "counter-restore";
     private static final Duration FOR_RESTORE = Duration.ofSeconds(30);
+    private static final Duration FOR_HEADERS = Duration.ofSeconds(10);
     private static final Duration FOR_EACH_MEBIBYTE = Duration.ofSeconds(1);
 
     private final Path scratch;
@@ -105,6 +107,17 @@ public final class Backups {
         } finally {
             offering.unlock();
         }
+    }
+
+    /** Whether a holder that stays with the shard has an archive that reaches a publication, which the view need not know. */
+    public boolean reaches(View view, int shard, Publication closing) {
+        CompletableFuture<Boolean> found = new CompletableFuture<>();
+        CompletableFuture<?>[] asked = staying(view, shard).stream()
+                .map(holder ->
+                        DayOrigins.ask(peers, holder, shard, closing, FOR_HEADERS).thenRun(() -> found.complete(true)))
+                .toArray(CompletableFuture[]::new);
+        var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> found.complete(false));
+        return found.join();
     }
 
     private void offer(View view, int day, int shard, Source archive) throws IOException {

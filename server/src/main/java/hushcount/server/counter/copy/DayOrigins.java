@@ -8,32 +8,44 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.Publication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
-/** Tells the controller where the history began that a closed day was counted in. Every archive of the day records it. */
+/**
+ * Tells where the history began that a closed day was counted in. Every archive of the day records it, and only one that reaches
+ * the given publication answers.
+ */
 public final class DayOrigins {
     /** Every day has this counter shard. */
     public static final int SHARD = 0;
 
+    private record Question(int shard, Publication closing) {}
+
     private DayOrigins() {}
 
-    public static void serve(Peers peers, Supplier<Optional<ShardStore>> shard, Executor threads) {
+    public static CompletableFuture<Integer> ask(
+            Peers peers, String holder, int shard, Publication closing, Duration timeout) {
+        byte[] question = Json.write(new Question(shard, closing));
+        return peers.call(Peers.Lane.READS, holder, PeerMethod.DAY_ORIGIN, question, timeout)
+                .thenApply(answer -> Json.read(answer, Integer.class));
+    }
+
+    public static void serve(Peers peers, IntFunction<Optional<ShardStore>> stores, Executor threads) {
         peers.register(
                 PeerMethod.DAY_ORIGIN,
                 request -> CompletableFuture.supplyAsync(
-                        () -> Json.write(originOf(
-                                Json.read(request, Publication.class),
-                                shard.get().orElseThrow())),
-                        threads));
+                        () -> Json.write(originOf(Json.read(request, Question.class), stores)), threads));
     }
 
-    private static int originOf(Publication closing, ShardStore store) {
+    private static int originOf(Question question, IntFunction<Optional<ShardStore>> stores) {
+        ShardStore store = stores.apply(question.shard()).orElseThrow();
+        Publication closing = question.closing();
         try {
             Commit last = store.archive(Minutes.day(closing.minute())).commit();
-            if (Match.of(last, closing.minute(), closing.digests().get(SHARD)) != Match.SAME) {
+            if (Match.of(last, closing.minute(), closing.digests().get(store.shard())) != Match.SAME) {
                 throw new IOException("this node's archive is not the published one");
             }
             return last.identity().origin();

@@ -67,7 +67,7 @@ public final class ReadServer implements AutoCloseable {
         this.files = files;
         this.stores = stores;
         peers.register(PeerMethod.READ_COUNTS, bytes -> handle(ReadRequest.decode(bytes)));
-        DayOrigins.serve(peers, () -> stores.apply(DayOrigins.SHARD), largeThreads);
+        DayOrigins.serve(peers, stores, largeThreads);
         links = new ReadLinks(env, peers, views);
     }
 
