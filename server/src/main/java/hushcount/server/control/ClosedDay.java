@@ -44,8 +44,7 @@ record ClosedDay(Day day, int firstMinute) {
             throw new Refusal(410, name + " is past the retention.");
         }
         Optional<Day> known = knownTo(state);
-        ControllerState retaining =
-                day.number() < old.firstRetainedDay() ? state.with(old.retainingFrom(day.number())) : state;
+        ControllerState retaining = day.number() < old.firstRetainedDay() ? state.with(retainingThis(old)) : state;
         if (known.isPresent() && hasReleasesOf(known.get())) {
             return retaining;
         }
@@ -61,11 +60,17 @@ record ClosedDay(Day day, int firstMinute) {
         int first = startsHistory ? firstMinute : Math.min(firstMinute, old.firstMinute());
         Schedule next = retaining.schedule().withDays(first, days);
         if (first != old.firstMinute()) {
-            int end = Math.max(old.lost().end(), Minutes.day(old.firstMinute()));
+            int end = Math.max(next.lost().end(), Minutes.day(old.firstMinute()));
             next = next.with(LostDays.between(firstDayOfHistory(old), end));
         }
         // A cluster that was created again has only the shards that it began with.
         return CounterPlanner.grow(retaining, day.counterShards()).with(next);
+    }
+
+    /** The erased days after it stop being past the retention, and backups may hold them too. */
+    private Schedule retainingThis(Schedule old) {
+        LostDays erased = LostDays.between(day.number() + 1, old.firstRetainedDay());
+        return old.with(old.lost().and(erased)).retainingFrom(day.number());
     }
 
     /** Archives that end with the closing which it replaces would no longer be read, although they are sound. */

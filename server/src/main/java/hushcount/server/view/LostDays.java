@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Days that a rollback may have lost and that a backup may hold. Until the operator gives them up, no reader is told that
+ * Days that a rollback or a shorter retention may have taken, and that a backup may hold. Until the operator gives them up, no reader is told that
  * one of their minutes has no release, since a restore could contradict that.
  *
  * @param end the first day after them

@@ -73,6 +73,26 @@ class ClosedDayTest {
     }
 
     @Test
+    void restoringAnErasedDayPutsTheErasedOnesAfterItInDoubt() {
+        ClosedDay first = backUp(DAY);
+        ClosedDay second = backUp(DAY + 1);
+        publishThrough(Minutes.lastOf(DAY + 2));
+        publishThrough(Minutes.lastOf(DAY + 3));
+        cluster.commit(cluster.state.with(
+                cluster.state.schedule().retainingFrom(DAY + 3).withoutDaysBefore(DAY + 3)));
+        assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.PAST_RETENTION);
+
+        restore(first);
+        assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.UNKNOWN);
+        restore(second);
+        assertThat(standing(LAST_OF_DAY + 1)).isInstanceOf(View.Published.class);
+        assertThat(standing(Minutes.lastOf(DAY + 2))).isEqualTo(Unreadable.UNKNOWN);
+        assertThat(problems()).anyMatch(problem -> problem.contains("give-up-days"));
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(standing(Minutes.lastOf(DAY + 2))).isEqualTo(Unreadable.ABANDONED);
+    }
+
+    @Test
     void aDayThatHasPassedTheRetentionStaysOutOfASuccessor() {
         ClosedDay backup = backUp(DAY);
         recreateAt(Minutes.firstOf(DAY + 3), retaining(2));
