@@ -261,7 +261,8 @@ public final class AdminCommand {
             @Parameters(
                             paramLabel = "DAY",
                             arity = "0..1",
-                            description = "Such as 2026-03-05 (default: today, by the cluster's clock).")
+                            description = "Such as 2026-03-05 (default: today, by the cluster's clock). After a total loss, the"
+                                    + " last UTC day on which the lost cluster ran.")
                     @Nullable
                     LocalDate named,
             @Option(

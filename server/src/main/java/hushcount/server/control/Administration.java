@@ -305,8 +305,10 @@ record Administration(
 
     private Decision abandon(LocalDate named) {
         int today = Minutes.day(Minutes.of(nowMillis));
-        int last = Calendar.lastDayToAbandon(state, nowMillis);
-        if (named.toEpochDay() < today || named.toEpochDay() > last) {
+        boolean isOver = named.toEpochDay() < today;
+        boolean sparesToday = isOver && (Calendar.mayAbandonOnlyThrough(state, named.toEpochDay()) || resumesAfter(named));
+        int last = sparesToday ? Math.toIntExact(named.toEpochDay()) : Calendar.lastDayToAbandon(state, nowMillis);
+        if ((isOver && !sparesToday) || named.toEpochDay() > last) {
             throw new Refusal(
                     409,
                     "Only today, " + Minutes.formatDay(today)
@@ -314,8 +316,7 @@ record Administration(
         }
         int resumes = Minutes.firstOf(last + 1);
         Map<String, String> answer = Map.of("abandoned", named.toString(), "resumes", Minutes.format(resumes));
-        if (state.topology().origin().firstMinute() == resumes
-                && !state.progress().halted()) {
+        if (resumesAfter(LocalDate.ofEpochDay(last))) {
             return unchanged(answer);
         }
         List<NodeAddress> usable = new NodePool(state, nodeReports).usable();
@@ -343,6 +344,11 @@ record Administration(
                 Calendar.abandon(saved, last, usable),
                 "abandon-day " + named + ", losing the releases after " + Minutes.format(kept.minute()),
                 withLoss);
+    }
+
+    private boolean resumesAfter(LocalDate abandoned) {
+        return state.topology().origin().firstMinute() == (abandoned.toEpochDay() + 1) * Minutes.PER_DAY
+                && !state.progress().halted();
     }
 
     private void requireNoWayToSaveLastRelease() {

@@ -222,6 +222,15 @@ final class Calendar {
                         Math::max);
     }
 
+    /**
+     * Whether an abandonment may end with this day although it is over. A cluster that has planned no day has spent nothing, so
+     * only the operator can say when the lost one last ran.
+     */
+    static boolean mayAbandonOnlyThrough(ControllerState state, long day) {
+        Progress progress = state.progress();
+        return progress.holds(Progress.Hold.UNBEGUN) && !progress.copied() && day >= Minutes.day(progress.nextMinute());
+    }
+
     /** Ends every open day up to the given one where it stands, and starts empty ledgers at the midnight after it. */
     static ControllerState abandon(ControllerState state, int day, List<NodeAddress> usable) {
         int minute = Minutes.firstOf(day + 1);

@@ -107,6 +107,10 @@ record ControllerBackup(
                         .anyMatch(day ->
                                 wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
         Progress progress = mustEnd ? claimed.with(Progress.Hold.RESTORED) : claimed;
+        if (takenDay() > Minutes.day(progress.nextMinute())) {
+            // The lost cluster ran on beside this one, so no later day may be spared.
+            progress = progress.without(Progress.Hold.UNBEGUN);
+        }
         return progress.equals(state.progress()) ? next : next.with(progress);
     }
 

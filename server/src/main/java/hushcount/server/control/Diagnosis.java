@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private static final int MOST_PROBLEMS = 100;
     private static final String ABANDON = "`hushcount admin abandon-day`, which ends today's releases where they stand";
+    private static final String ABANDON_LOST =
+            "`hushcount admin abandon-day DAY`, with the last UTC day on which the lost cluster ran. Counting resumes at the midnight that ends it.";
     private static final String RESTORE_FIRST =
             "The tokens and settings are the first ones again, so run `hushcount admin restore`. Then run " + ABANDON
                     + ", and restore again for the closed days. If no backup has the tokens, abandon the day with `--no-backup`. ";
@@ -56,13 +58,13 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "The cluster was created again, and an earlier cluster may have spent today's budget.",
                     List.of(),
                     "If none has run on " + Minutes.formatDay(Minutes.day(minute))
-                            + " (UTC), run `hushcount admin begin`. Otherwise run " + ABANDON + ".");
+                            + " (UTC), run `hushcount admin begin`. Otherwise run " + ABANDON_LOST);
         }
         if (progress.halted() && !progress.rolledBack()) {
             return withheld(
                     "A restored backup shows that the day cannot go on: it was begun before the loss, or its plan was fixed under a larger budget or other key fields than the restored settings have.",
                     List.of(),
-                    "Run " + ABANDON + ". " + resumption());
+                    "Run " + (progress.holds(Progress.Hold.UNBEGUN) ? ABANDON_LOST : ABANDON + ". " + resumption()));
         }
         if (progress.halted()) {
             return withheld(
@@ -211,7 +213,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return state.schedule().lost().newestInDoubt(state.view()).stream()
                 .map(
                         day -> "minutes up to " + Minutes.formatDay(day)
-                                + " may have been lost in a rollback, and give 503; run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
+                                + " may have been lost or erased, and give 503; run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
     }
 
     private Stream<String> lostDays() {

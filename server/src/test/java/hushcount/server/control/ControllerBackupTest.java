@@ -19,8 +19,10 @@ import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.Day;
 import hushcount.server.view.Roster;
 import hushcount.server.view.StagedViews;
+import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,49 @@ class ControllerBackupTest {
         assertThat(cluster.state.audit()).containsExactly(entry);
         assertThat(cluster.state.progress().halted()).isFalse();
         assertThat(epsilonsThrough(4)).containsExactly(2.0, 2.0, 3.0, 3.0, 2.0);
+    }
+
+    @Test
+    void aRestoreThatEndsAfterMidnightSparesTheNewDayAtTheOperatorsWord() {
+        ControllerBackup backup = backUp();
+        recreateFromCopiesAtNoonOf(0);
+        now = noonOf(1);
+        restore(backup);
+        assertThat(Calendar.lastDayToAbandon(cluster.state, now))
+                .as("unless a day is named")
+                .isEqualTo(DAY + 1);
+        assertThatThrownBy(() -> abandonNaming(-1)).hasMessageContaining("Only today");
+
+        abandonNaming(0);
+        ControllerState abandoned = cluster.state;
+        assertThat(abandoned.progress().halted()).isFalse();
+        assertThat(abandoned.progress().nextMinute()).isEqualTo(Minutes.firstOf(DAY + 1));
+        abandonNaming(0);
+        assertThat(cluster.state).isEqualTo(abandoned);
+        cluster.freeze(now);
+        assertThat(cluster.state.schedule().days()).map(Day::number).containsExactly(DAY + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "copy", "witness", "plan"})
+    void noDayIsSparedThatMayHaveBeenBegun(String evidence) {
+        runUntilNoonOf(1);
+        ControllerBackup ofTheNewDay = backUp();
+        recreateFromCopiesAtNoonOf(0);
+        switch (evidence) {
+            case "backup" -> {
+                now = noonOf(1);
+                restore(ofTheNewDay);
+            }
+            case "copy" -> cluster.commit(cluster.state.with(cluster.state.progress().with(Progress.Hold.COPIED)));
+            case "witness" ->
+                cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.of(now), 0).orElseThrow());
+            default -> recreateAtNoonOf(0);
+        }
+        now = noonOf(1);
+        assertThatThrownBy(() -> abandonNaming(0)).hasMessageContaining("Only today");
+        abandonNaming(1);
+        assertThat(cluster.state.progress().nextMinute()).isEqualTo(Minutes.firstOf(DAY + 2));
     }
 
     @Test
@@ -364,6 +409,11 @@ class ControllerBackupTest {
                 cluster.state,
                 Calendar.lastDayToAbandon(cluster.state, now),
                 cluster.state.topology().roster().nodes()));
+    }
+
+    private void abandonNaming(int day) {
+        cluster.report((_, _) -> List.of());
+        cluster.order(new AdminRequest.AbandonDay(LocalDate.ofEpochDay(DAY + day)), now, true);
     }
 
     private void runUntilNoonOf(int day) {
