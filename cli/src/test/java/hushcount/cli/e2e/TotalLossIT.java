@@ -183,6 +183,27 @@ class TotalLossIT {
         }
     }
 
+    @Test
+    void aRestoreThatEndsAfterMidnightDoesNotCostTheNewDay() throws IOException {
+        Path backups = work.resolve("backups");
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {
+            drill.playMinute();
+            drill.publishUntil(RESTART);
+            drill.run("admin", "backup", backups).ok();
+
+            drill.restartAll(TotalLossIT::makeUnusedAtRestart);
+            drill.awaitWithheld("an earlier cluster");
+            Instant nextDay = Instant.parse("2026-03-09T00:05:00Z");
+            drill.pushClock(nextDay);
+            drill.run("admin", "restore", backups).ok();
+            assertThat(drill.awaitWithheld("begun before the loss").remedy()).contains("abandon-day DAY");
+            assertThat(drill.run("admin", "abandon-day", "2026-03-08").ok()).contains("resumes at 2026-03-09T00:00");
+            drill.setClock(nextDay);
+            drill.playMinute();
+            drill.assertUnchanged(START, START);
+        }
+    }
+
     private static void makeUnusedAtRestart(LocalNode node) throws IOException {
         makeUnused(node);
         changeGenesis(node.directory().config(), "testClockMillis", RESTART.toEpochMilli());
