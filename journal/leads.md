@@ -16,7 +16,6 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 
 ## Backups and the operator's tools
-- By reading, if a cluster is created again before midnight and restored after it, `abandon-day` ends the new day too, which nobody began. To spare it, the controller must know that the lost cluster did not run on, and it keeps no time of the restored backup.
 - After `abandon-day --no-backup`, `latest` and `/v1/privacy/budget` without `to` give 404. After a total loss the budget was once the plain sum, which is a bound but a loose one.
 - `replace` with the same host and no port probably takes another port, and does not print it. After `give-up`, a backup into a folder that lacks the lost day probably fails on every run.
 - One new node once took 80 s to join.
