@@ -261,8 +261,9 @@ public final class AdminCommand {
             @Parameters(
                             paramLabel = "DAY",
                             arity = "0..1",
-                            description = "Such as 2026-03-05 (default: today, by the cluster's clock). After a total loss, the"
-                                    + " last UTC day on which the lost cluster ran.")
+                            description =
+                                    "Such as 2026-03-05 (default: today, by the cluster's clock). After a total loss, the"
+                                            + " last UTC day on which the lost cluster ran.")
                     @Nullable
                     LocalDate named,
             @Option(

@@ -306,7 +306,8 @@ record Administration(
     private Decision abandon(LocalDate named) {
         int today = Minutes.day(Minutes.of(nowMillis));
         boolean isOver = named.toEpochDay() < today;
-        boolean sparesToday = isOver && (Calendar.mayAbandonOnlyThrough(state, named.toEpochDay()) || resumesAfter(named));
+        boolean sparesToday =
+                isOver && (Calendar.mayAbandonOnlyThrough(state, named.toEpochDay()) || resumesAfter(named));
         int last = sparesToday ? Math.toIntExact(named.toEpochDay()) : Calendar.lastDayToAbandon(state, nowMillis);
         if ((isOver && !sparesToday) || named.toEpochDay() > last) {
             throw new Refusal(

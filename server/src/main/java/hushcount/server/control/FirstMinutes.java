@@ -77,7 +77,6 @@ final class FirstMinutes {
         List<String> holders = state.topology().counters().get(DayOrigins.SHARD).holders();
         Publication closing = due.get(failures / holders.size() % due.size());
         String holder = holders.get(failures % holders.size());
-        return new Question(
-                closing, DayOrigins.ask(peers, holder, DayOrigins.SHARD, closing, TIMEOUT));
+        return new Question(closing, DayOrigins.ask(peers, holder, DayOrigins.SHARD, closing, TIMEOUT));
     }
 }

@@ -134,7 +134,9 @@ class ClosedDayTest {
                 cluster.state, cluster.nodeReports, Minutes.startMillis(now), false, (_, _) -> Optional.empty());
         assertThatThrownBy(() -> controller.restore(new Protocol.Restoration("root", backup, false)))
                 .hasMessageContaining("keeps its shorter");
-        cluster.commit(controller.restore(new Protocol.Restoration("root", backup, true)).next());
+        cluster.commit(controller
+                .restore(new Protocol.Restoration("root", backup, true))
+                .next());
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
     }
 

@@ -17,9 +17,9 @@ import hushcount.server.read.Releases;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.Day;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.server.view.StagedViews;
-import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -90,9 +90,11 @@ class ControllerBackupTest {
                 now = noonOf(1);
                 restore(ofTheNewDay);
             }
-            case "copy" -> cluster.commit(cluster.state.with(cluster.state.progress().with(Progress.Hold.COPIED)));
+            case "copy" ->
+                cluster.commit(cluster.state.with(cluster.state.progress().with(Progress.Hold.COPIED)));
             case "witness" ->
-                cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.of(now), 0).orElseThrow());
+                cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.of(now), 0)
+                        .orElseThrow());
             default -> recreateAtNoonOf(0);
         }
         now = noonOf(1);

@@ -113,8 +113,8 @@ public final class Backups {
     public boolean reaches(View view, int shard, Publication closing) {
         CompletableFuture<Boolean> found = new CompletableFuture<>();
         CompletableFuture<?>[] asked = staying(view, shard).stream()
-                .map(holder ->
-                        DayOrigins.ask(peers, holder, shard, closing, FOR_HEADERS).thenRun(() -> found.complete(true)))
+                .map(holder -> DayOrigins.ask(peers, holder, shard, closing, FOR_HEADERS)
+                        .thenRun(() -> found.complete(true)))
                 .toArray(CompletableFuture[]::new);
         var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> found.complete(false));
         return found.join();
