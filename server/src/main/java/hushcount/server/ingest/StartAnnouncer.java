@@ -35,7 +35,7 @@ final class StartAnnouncer {
     }
 
     /**
-     * Asks those that have not entered this start yet. Its number must be saved, or the next start would have it too.
+     * Asks those that have not entered this start yet. If its number is never saved, the next start has it too, which shows the loss.
      *
      * @return completes once the start is checked, or all have answered or failed to
      */

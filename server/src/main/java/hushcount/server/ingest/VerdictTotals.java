@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import java.util.HashMap;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -50,6 +51,8 @@ final class VerdictTotals implements AutoCloseable {
     private final ClusterView views;
     private final AtomicReference<@Nullable View> firstView = new AtomicReference<>();
     private final Map<Integer, VerdictsBySource> unsaved = new ConcurrentHashMap<>();
+    /** What a day's file should hold. A write that failed may have replaced the file or not. */
+    private final Map<Integer, VerdictsBySource> unwritten = new HashMap<>();
     // One thread reads and writes the files, so a tally is never seen in both places or in neither.
     private final ExecutorService files;
     private final VerdictLosses losses;
@@ -105,6 +108,11 @@ final class VerdictTotals implements AutoCloseable {
                 }));
     }
 
+    /** Tries to save before the next turn. */
+    CompletableFuture<Void> saveNow() {
+        return CompletableFuture.runAsync(() -> save(false), files);
+    }
+
     void add(int day, VerdictsBySource tally) {
         unsaved.merge(day, tally, VerdictsBySource::plus);
     }
@@ -133,7 +141,7 @@ final class VerdictTotals implements AutoCloseable {
 
     private CompletableFuture<?> announce() {
         View view = observe();
-        return view != null && markedStarts == losses.starts()
+        return view != null
                 ? announcer.announceTo(view.topology().roster().controller().members())
                 : CompletableFuture.completedFuture(null);
     }
@@ -172,34 +180,40 @@ final class VerdictTotals implements AutoCloseable {
         observe();
         try {
             for (int day : List.copyOf(unsaved.keySet())) {
-                save(day);
+                VerdictsBySource before = saved(day);
+                unwritten.put(day, before.plus(Objects.requireNonNull(unsaved.remove(day))));
+            }
+            for (int day : List.copyOf(unwritten.keySet())) {
+                AtomicFile.write(file(day), FORMAT, Json.write(Objects.requireNonNull(unwritten.get(day))));
+                unwritten.remove(day);
+                losses.noteFiled(day);
             }
             losses.save(closed);
-            if (markedStarts != losses.starts()) {
-                Files.write(
-                        startMark,
-                        ByteBuffer.allocate(Integer.BYTES)
-                                .putInt(losses.starts())
-                                .array());
-                markedStarts = losses.starts();
-            }
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot save the verdict totals: {}", e.toString());
         }
+        markStart();
     }
 
-    private void save(int day) throws IOException {
-        VerdictsBySource fresh = Objects.requireNonNull(unsaved.remove(day));
+    /** Also if the data's disk has taken nothing, since the next start then finds that disk behind. */
+    private void markStart() {
         try {
-            AtomicFile.write(file(day), FORMAT, Json.write(saved(day).plus(fresh)));
-            losses.noteFiled(day);
-        } catch (IOException | UncheckedIOException e) {
-            add(day, fresh);
-            throw e;
+            if (markedStarts != losses.starts()) {
+                Files.write(
+                        startMark,
+                        ByteBuffer.allocate(Integer.BYTES).putInt(losses.starts()).array());
+                markedStarts = losses.starts();
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot count this start in {}: {}", startMark, e.toString());
         }
     }
 
     private VerdictsBySource saved(int day) {
+        VerdictsBySource inMemory = unwritten.get(day);
+        if (inMemory != null) {
+            return inMemory;
+        }
         if (!Files.exists(file(day))) {
             losses.noteNoFile(day);
             return VerdictsBySource.EMPTY;

@@ -2,6 +2,9 @@ package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.store.Directories;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.FileFormat;
 import hushcount.env.Environment;
 import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
@@ -171,6 +174,58 @@ class VerdictTotalsTest extends StagedViews {
             assertThat(totals.of(TODAY).join().losses())
                     .as("the losses of totals that shrank")
                     .isNotEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatCouldSaveNothingIsALoss(boolean markFailsToo) throws IOException {
+        Path home = folder.resolve("n2");
+        Path mark = home.resolve("started");
+        try (VerdictTotals _ = start()) {
+            assertThat(lossesAfterAStartOfN2()).isEmpty();
+            if (!markFailsToo) {
+                registrars.remove("n1");
+            }
+            byte[] lastMark = Files.readAllBytes(mark);
+            Path losses = home.resolve("ingest/losses");
+            byte[] lastLosses = Files.readAllBytes(losses);
+            Path obstacle = Files.createDirectories(draftOf(losses).resolve("obstacle"));
+            lossesAfterAStartOfN2();
+            assertThat(losses).hasBinaryContent(lastLosses);
+            Directories.deleteTree(obstacle.getParent());
+            if (markFailsToo) {
+                Files.write(mark, lastMark);
+            }
+
+            assertThat(lossesAfterAStartOfN2()).anyMatch(loss -> loss.contains("could save nothing"));
+        }
+    }
+
+    @Test
+    void aWriteThatFailsAfterItReplacedTheFileCountsNothingTwice() throws IOException {
+        VerdictsBySource tally = VerdictsBySource.of("fleet", List.of(new Verdicts(1)));
+        Path day = folder.resolve("ingest").resolve(Minutes.formatDay(TODAY));
+        try (VerdictTotals totals = start()) {
+            totals.add(TODAY, tally);
+        }
+        Path replaced = Files.move(day, folder.resolve("replaced"));
+        Path obstacle = Files.createDirectories(draftOf(day).resolve("obstacle"));
+        try (VerdictTotals totals = start()) {
+            totals.add(TODAY, tally);
+            totals.saveNow().join();
+            Files.move(replaced, day);
+            Directories.deleteTree(obstacle.getParent());
+            assertThat(totals.of(TODAY).join().tally()).isEqualTo(tally);
+        }
+        try (VerdictTotals totals = start()) {
+            assertThat(totals.of(TODAY).join().tally()).isEqualTo(tally);
+        }
+    }
+
+    private static Path draftOf(Path file) throws IOException {
+        try (var output = new ChecksummedOutput(file, new FileFormat("TEST", 1))) {
+            return output.draft();
         }
     }
 
