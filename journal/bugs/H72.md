@@ -1,6 +1,6 @@
 # H72: one wrong clock decided a founding permit's age
 
-**Found by** a model that read the core, and had not written it. It was shown in a test, and not on a cluster.
+**Found by** a model that read the core, and had not written it. Another showed it on three real nodes, with one clock 100 days ahead.
 
 **Cause.** A node judged its permit at its start, by its own clock. If the first leader's clock was over a week ahead, the cluster waited for `admin begin --first-start`. A clock that was behind kept an expired permit good.
 

@@ -31,7 +31,12 @@ final class VerdictLosses {
     private static final String DELETED = "found its totals deleted";
     private static final String LEFT = "has left the cluster with its share";
 
-    private record Loss(String node, String cause, int firstDay, int lastDay) {}
+    private record Loss(String node, String cause, int firstDay, int lastDay) {
+        /** A wrong clock can have made the days run backwards. */
+        boolean touches(int day) {
+            return day >= Math.min(firstDay, lastDay) && day <= Math.max(firstDay, lastDay);
+        }
+    }
 
     /**
      * The runs in a row that ended before it was known whether their folder is an old one. They share one number, so that an old
@@ -188,7 +193,7 @@ final class VerdictLosses {
     /** A sentence for each loss on that day. */
     List<String> of(int day) {
         return losses.stream()
-                .filter(loss -> day >= loss.firstDay && day <= loss.lastDay)
+                .filter(loss -> loss.touches(day))
                 .map(loss -> loss.node + " " + loss.cause + ".")
                 .toList();
     }

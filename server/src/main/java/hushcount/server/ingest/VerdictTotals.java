@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import hushcount.server.view.RealTime;
 import java.util.HashMap;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -117,9 +118,13 @@ final class VerdictTotals implements AutoCloseable {
         unsaved.merge(day, tally, VerdictsBySource::plus);
     }
 
-    /** The day that verdicts are filed under now. */
+    /** The day that verdicts are filed under now. Between clocks that disagree, the releases show how late it is at least. */
     int today(View view) {
-        return Minutes.day(Minutes.of(views.clusterTime(view, env).earliestOr(env.currentTimeMillis())));
+        RealTime now = views.clusterTime(view, env);
+        Publication published = view.progress().published();
+        int reached = published == null ? view.topology().origin().firstMinute() : published.minute() + 1;
+        long earliest = now.earliestOr(env.currentTimeMillis());
+        return Minutes.day(Minutes.of(Math.clamp(Minutes.startMillis(reached), earliest, now.latestMillis())));
     }
 
     CompletableFuture<Day> of(int day) {

@@ -38,6 +38,12 @@ class VerdictLossesTest {
     }
 
     @Test
+    void aCrashIsNamedAlthoughTheClockWentBack() throws IOException {
+        start(4);
+        assertThat(daysWithLosses(start(3))).containsExactly(3, 4);
+    }
+
+    @Test
     void aNodeThatLeftIsMissedOnTheDaysWhenItWasAMember() throws IOException {
         VerdictLosses losses = start(1);
         losses.observe(3, List.of("n1", "n2", "n3"));

@@ -2,6 +2,7 @@ package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.view.Publication;
 import hushcount.server.store.Directories;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.FileFormat;
@@ -54,6 +55,19 @@ class VerdictTotalsTest extends StagedViews {
                 new Topology(1, roster, new Origin(1, 0, List.of()), List.of(), List.of(), List.of()),
                 new Schedule(1, 1, 0, List.of()),
                 new Progress(null, 1, 0, 0, 0)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void theReleasesDecideBetweenARightClockAndAWrongOne(int errorDays) throws IOException {
+        int noon = Minutes.firstOf(TODAY) + 720;
+        long right = Minutes.startMillis(noon + 1);
+        long wrong = Minutes.startMillis(noon + 1 + errorDays * 1440);
+        show(new Progress(new Publication(noon, List.of()), noon + 1, noon, 0, 0));
+        setRealTime(new RealTime(Math.min(right, wrong), Math.max(right, wrong)));
+        try (VerdictTotals totals = start()) {
+            assertThat(totals.today(current())).isEqualTo(TODAY);
+        }
     }
 
     @Test
