@@ -6,6 +6,8 @@
 
 **Fix.** The permit is judged when the cluster is created, by the time that most of the controller's clocks have reached. A cluster on a test clock goes by the leader's machine.
 
+**Seen.** On three real nodes, three new clusters began unasked, each led by the node whose clock was 100 days ahead.
+
 **Cost.** A node that started within the week, but whose peers came after it, now waits too.
 
 **Test.** `FoundingTest.thePermitsAgeGoesByMostClocksAndNotByTheFounders`.

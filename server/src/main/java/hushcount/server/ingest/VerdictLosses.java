@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class VerdictLosses {
     private static final FileFormat FORMAT = new FileFormat("VLOS", 1);
     private static final int EVER = Integer.MIN_VALUE;
-    private static final String CRASHED = "stopped abruptly, and may have lost its last two seconds, or more if its disk took no writes";
+    private static final String CRASHED =
+            "stopped abruptly, and may have lost its last two seconds, or more if its disk took no writes";
     private static final String NEW_DISK = "started with an empty disk, and has lost what it had counted before";
     private static final String OLD_DISK =
             "started with an old copy of its disk, or after a run that could save nothing, and has lost what it had counted since";

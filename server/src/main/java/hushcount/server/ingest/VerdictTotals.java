@@ -1,7 +1,5 @@
 package hushcount.server.ingest;
 
-import hushcount.server.view.RealTime;
-import java.util.HashMap;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -16,6 +14,7 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Publication;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -206,7 +206,9 @@ final class VerdictTotals implements AutoCloseable {
             if (markedStarts != losses.starts()) {
                 Files.write(
                         startMark,
-                        ByteBuffer.allocate(Integer.BYTES).putInt(losses.starts()).array());
+                        ByteBuffer.allocate(Integer.BYTES)
+                                .putInt(losses.starts())
+                                .array());
                 markedStarts = losses.starts();
             }
         } catch (IOException e) {

@@ -2,10 +2,6 @@ package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.view.Publication;
-import hushcount.server.store.Directories;
-import hushcount.server.store.ChecksummedOutput;
-import hushcount.server.store.FileFormat;
 import hushcount.env.Environment;
 import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
@@ -14,9 +10,13 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import hushcount.server.view.RealTime;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
