@@ -9,6 +9,9 @@
 **Fix.** After a node's own leap, a sample backs a time only if it must have been taken afterwards. Until then a time that would be refused gets `retry`.
 At first that held only for a leap that was left out. A model that tested the fix showed the same refusals if one clock was 4 s off, or the leap came in two steps. It now holds for any leap.
 
-**Cost.** After one node's leap, its shards give `retry` in place of `early` or `late` for about two seconds.
+A model that tested the operator's tools showed them once more, if one clock leapt 4 s before the others: its samples of them were newer than its own leap, but up to a second old.
+So while a node's own clock shows another time than the agreed one, it asks its peers afresh before it gives `early` or `late`.
 
-**Test.** `ClockLeapTest.theOldTimeIsDisputedAtOnceWhenAllLeapTogether`.
+**Cost.** On a node with a wrong clock, a batch with such a refusal waits for one more round trip, or for a second if a peer is silent. After one node's leap, its shards give `retry` in place of `early` or `late` for about two seconds.
+
+**Test.** `ClockLeapTest.theOldTimeIsDisputedAtOnceWhenAllLeapTogether` and `theOldTimeIsDisputedAtOnceWhenTheOthersFollowALeap`; `ProposerTest`.

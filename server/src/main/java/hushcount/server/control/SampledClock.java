@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import java.util.function.Supplier;
 import hushcount.env.Clock;
 import hushcount.server.control.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
@@ -87,12 +88,27 @@ public final class SampledClock implements ClusterClock {
     /** The wall clocks must show it too: a leap that is left out may be one by which slow clocks were set right. */
     @Override
     public boolean isDisputed(long millis, List<String> nodes) {
+        return isLeadDisputed(millis - steadyMillis(), nodes);
+    }
+
+    @Override
+    public Supplier<CompletableFuture<Boolean>> laterDispute(long millis, List<String> nodes) {
+        long lead = millis - steadyMillis();
+        return () -> ClockOffset.between(own().wallLead(), lead).isTolerated()
+                ? CompletableFuture.completedFuture(false)
+                : CompletableFuture.allOf(nodes.stream()
+                                .filter(node -> !node.equals(peers.self()))
+                                .map(this::ask)
+                                .toArray(CompletableFuture<?>[]::new))
+                        .handle((_, _) -> isLeadDisputed(lead, nodes));
+    }
+
+    private boolean isLeadDisputed(long lead, List<String> nodes) {
         ClockSample own = own();
         // A peer may have made this node's leap too, since it answered or while its answer was under way.
         List<ClockSample> group = samplesOf(nodes, own).stream()
                 .filter(sample -> sample.equals(own) || !leaps.hasSteppedSince(sample.atMillis() - REFRESH.toMillis()))
                 .toList();
-        long lead = millis - steadyMillis();
         return backers(lead, group, ClockSample::guardedLead) < majorityOf(nodes)
                 || backers(lead, group, ClockSample::wallLead) < majorityOf(nodes);
     }
@@ -182,11 +198,15 @@ public final class SampledClock implements ClusterClock {
         if (asked == null || steady - asked > REFRESH.toMillis()) {
             firstAskedAtMillis.putIfAbsent(node, steady);
             askedAtMillis.put(node, steady);
-            var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.CLOCK, Protocol.NOTHING, REFRESH)
-                    .thenAccept(answer ->
-                            samples.merge(node, decode(ByteBuffer.wrap(answer)), (last, next) -> next.after(last)));
+            var _ = ask(node);
         }
         return Optional.ofNullable(samples.get(node)).filter(sample -> sample.isValid(steady));
+    }
+
+    private CompletableFuture<Void> ask(String node) {
+        return peers.call(Peers.Lane.CONTROL, node, PeerMethod.CLOCK, Protocol.NOTHING, REFRESH)
+                .thenAccept(answer ->
+                        samples.merge(node, decode(ByteBuffer.wrap(answer)), (last, next) -> next.after(last)));
     }
 
     private static byte[] encode(ClockSample own) {

@@ -125,12 +125,13 @@ final class Leads implements AutoCloseable {
             return null;
         }
         boolean disputed = clock.isDisputed(time.getAsLong(), members);
+        var disputedLater = clock.laterDispute(time.getAsLong(), members);
         if (view.progress().halted()) {
             return copy.wouldForget(time.getAsLong(), openDays)
-                    ? new Proposer.Orders(time.getAsLong(), disputed, 0, openDays, 0)
+                    ? new Proposer.Orders(time.getAsLong(), disputed, disputedLater, 0, openDays, 0)
                     : null;
         }
         return new Proposer.Orders(
-                time.getAsLong(), disputed, barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy));
+                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy));
     }
 }

@@ -1,5 +1,7 @@
 package hushcount.server.view;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -13,6 +15,14 @@ public interface ClusterClock {
     /** Whether no majority of the nodes' clocks show about that time, so that it may be far from the true one. */
     default boolean isDisputed(long millis, List<String> nodes) {
         return false;
+    }
+
+    /**
+     * Asks later whether the present time, as it goes on, is disputed by then. While this node's own clock shows another,
+     * the others may have followed it since they last answered, so they are asked afresh.
+     */
+    default Supplier<CompletableFuture<Boolean>> laterDispute(long millis, List<String> nodes) {
+        return () -> CompletableFuture.completedFuture(false);
     }
 
     /** Whether every one of the nodes' clocks that answers shows that time or a later one. */

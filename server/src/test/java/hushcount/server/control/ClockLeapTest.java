@@ -65,6 +65,19 @@ class ClockLeapTest {
     }
 
     @Test
+    void theOldTimeIsDisputedAtOnceWhenTheOthersFollowALeap() {
+        SampledClock first = machines.get("a").clock;
+        machines.get("a").errorMillis = DAY;
+        letTimePass();
+        var disputed = first.laterDispute(START + elapsedMillis, GROUP);
+        letASecondPass();
+        assertThat(disputed.get()).isCompletedWithValue(false);
+
+        machines.values().forEach(machine -> machine.errorMillis = DAY);
+        assertThat(disputed.get()).isCompletedWithValue(true);
+    }
+
+    @Test
     void oneClocksLeapLeavesNoLastingDispute() {
         machines.get("a").errorMillis = DAY;
         letTimePass();

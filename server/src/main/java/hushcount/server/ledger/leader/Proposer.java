@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import java.util.function.Supplier;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.state.DayRules;
@@ -45,15 +46,17 @@ public final class Proposer {
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
+    private static final Supplier<CompletableFuture<Boolean>> IN_DOUBT = () -> CompletableFuture.completedFuture(true);
 
     /**
      * What the cluster wants of the shard now.
      *
      * @param disputed whether the clocks are too far apart to refuse an event by that time
+     * @param disputedLater the same, asked once a refusal is about to be given
      * @param awaitedMillis a time that someone waits for the shard to reach, which is logged even within a minute
      * @param days the rules of the days that are not over
      */
-    public record Orders(long timeMillis, boolean disputed, long awaitedMillis, List<DayRules> days, int splitChild) {}
+    public record Orders(long timeMillis, boolean disputed, Supplier<CompletableFuture<Boolean>> disputedLater, long awaitedMillis, List<DayRules> days, int splitChild) {}
 
     private final Environment env;
     private final Replica replica;
@@ -121,7 +124,7 @@ public final class Proposer {
             }
             pace.sent(now, parts.size(), now - parts.getFirst().arrivalNanos);
             List<EventBatch> batches = parts.stream().map(part -> part.batch).toList();
-            send(entry(news, orders, batches), parts, isTimeInDoubt(committed, orders));
+            send(entry(news, orders, batches), parts, isTimeInDoubt(committed, orders) ? IN_DOUBT : orders.disputedLater());
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean owesTime =
@@ -195,33 +198,19 @@ public final class Proposer {
         });
     }
 
-    private void send(Entry entry, List<Part> parts, boolean timeInDoubt) {
+    private void send(Entry entry, List<Part> parts, Supplier<CompletableFuture<Boolean>> timeInDoubt) {
         CompletableFuture<byte[]> applied = propose(entry);
         inFlight.incrementAndGet();
         CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
                     inFlight.decrementAndGet();
                     wake.run();
                 })
-                .thenApply(answer -> {
-                    List<Verdicts> verdicts = Entry.decodeAnswer(answer);
-                    if (timeInDoubt) {
-                        verdicts.forEach(Proposer::takeBackRefusalsByTime);
-                    }
-                    return verdicts;
-                });
+                .thenCompose(answer -> RefusalsByTime.takenBackIf(timeInDoubt, Entry.decodeAnswer(answer)));
         var _ = env.within(Duration.ofNanos(parts.getFirst().arrivalNanos + ANSWER_NANOS - env.nanoTime()), judged)
                 .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
     }
 
     /** They have changed nothing in the ledger, so the events may come again. */
-    private static void takeBackRefusalsByTime(Verdicts verdicts) {
-        for (int index = 0; index < verdicts.size(); index++) {
-            if (verdicts.verdict(index) == Verdict.EARLY || verdicts.verdict(index) == Verdict.LATE) {
-                verdicts.set(index, Verdict.RETRY);
-            }
-        }
-    }
-
     private void answer(List<Part> parts, @Nullable List<Verdicts> verdicts, @Nullable Throwable failure) {
         if (verdicts == null) {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;

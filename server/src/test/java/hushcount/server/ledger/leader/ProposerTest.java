@@ -2,6 +2,7 @@ package hushcount.server.ledger.leader;
 
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -58,11 +59,11 @@ class ProposerTest {
                 .containsExactly(2, 3);
     }
 
-    @ParameterizedTest(name = "the clocks are {0} ms behind the log, and disputed: {1}")
-    @CsvSource({"0,false,EARLY,LATE", "1000,false,EARLY,LATE", "0,true,RETRY,RETRY", "3600000,false,RETRY,RETRY"})
-    void noEventIsRefusedByATimeThatIsInDoubt(long behindMillis, boolean disputed, Verdict early, Verdict late) {
+    @ParameterizedTest(name = "the clocks are {0} ms behind the log, and disputed: {1}, or later: {2}")
+    @CsvSource({"0,false,false,EARLY,LATE", "1000,false,false,EARLY,LATE", "0,true,false,RETRY,RETRY", "0,false,true,RETRY,RETRY", "3600000,false,false,RETRY,RETRY"})
+    void noEventIsRefusedByATimeThatIsInDoubt(long behindMillis, boolean disputed, boolean later, Verdict early, Verdict late) {
         var outcome = proposer.submit(batch(4, user -> user));
-        proposer.lead(STANDING, new Proposer.Orders(T0 - behindMillis, disputed, 0, RULES, 0));
+        proposer.lead(STANDING, new Proposer.Orders(T0 - behindMillis, disputed, () -> completedFuture(later), 0, RULES, 0));
         Verdicts logged = new Verdicts(4);
         logged.set(0, Verdict.EARLY);
         logged.set(1, Verdict.LATE);
@@ -159,7 +160,7 @@ class ProposerTest {
     }
 
     private void lead(long timeMillis) {
-        proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, 0, RULES, 0));
+        proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, () -> completedFuture(false), 0, RULES, 0));
     }
 
     private static EventBatch batch(int events, IntUnaryOperator userAt) {
