@@ -17,7 +17,8 @@ import java.util.Set;
  */
 public final class EventBatch {
     public static final int MAX_BYTES = 3 << 20;
-    public static final int MAX_FIELDS = 64;
+    /** A day has up to 64, and before midnight the route names the next day's too. */
+    public static final int MAX_FIELDS = 128;
 
     private static final int VERSION = 2;
     private static final int COUNT_OFFSET = 1;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
 import java.util.HexFormat;
@@ -110,6 +112,15 @@ class FormatsTest {
         assertThat(batch().validate(new HashRange(0, 100))).isFalse();
         assertThatThrownBy(() -> empty.validate(HashRange.ALL)).hasMessageContaining("is empty");
         assertThatThrownBy(() -> seconds.validate(HashRange.ALL)).hasMessageContaining("seconds");
+    }
+
+    @Test
+    void aBatchHoldsAllFieldsOfTwoDays() {
+        List<String> fields = IntStream.range(0, 2 * 64).mapToObj(field -> "f" + field).collect(Collectors.toList());
+        EventBatch.Writer writer = new EventBatch.Writer(fields).add(1, 1, 1, NOW);
+        fields.forEach(writer::value);
+
+        assertThat(writer.finish().validate(HashRange.ALL)).isTrue();
     }
 
     @Test

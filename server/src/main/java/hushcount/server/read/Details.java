@@ -15,7 +15,7 @@ record Details(Catalogue catalogue) {
     private static final String SEPARATOR = "; ";
 
     /** If the rows name items, each gets its item's details at its end. */
-    Table addTo(Table table) {
+    Table addTo(Table table, DetailsRoom room) {
         int item = table.columns().indexOf(RowLayout.fieldColumn(catalogue.field()));
         List<Column> added = catalogue.columns().stream()
                 .map(RowLayout::fieldColumn)
@@ -27,12 +27,17 @@ record Details(Catalogue catalogue) {
         return new Table(
                 table.summary(),
                 Stream.concat(table.columns().stream(), added.stream()).toList(),
-                table.rows().map(cells -> extended(cells, cells[item] instanceof String name ? name : "", added)),
+                table.rows()
+                        .map(cells -> extended(cells, cells[item] instanceof String name ? name : "", added, room))
+                        .onClose(room::giveBack),
                 table.counted());
     }
 
-    private @Nullable Object[] extended(@Nullable Object[] cells, String item, List<Column> added) {
+    private @Nullable Object[] extended(@Nullable Object[] cells, String item, List<Column> added, DetailsRoom room) {
         List<Catalogue.Row> rows = catalogue.rowsOf(item);
+            room.makeRoomFor(rows.stream()
+                    .flatMapToLong(row -> added.stream().mapToLong(column -> row.get(column.name()).length()))
+                    .sum());
         @Nullable Object[] longer = Arrays.copyOf(cells, cells.length + added.size());
         for (int i = 0; i < added.size() && !rows.isEmpty(); i++) {
             String column = added.get(i).name();

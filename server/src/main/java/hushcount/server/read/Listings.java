@@ -71,13 +71,14 @@ public final class Listings {
                 new Stop(release, null),
                 filter,
                 minuteInRows ? Set.of(Extra.MINUTE) : Set.of(),
-                StreamSupport.stream(pages, false));
+                StreamSupport.stream(pages, false),
+                DetailsRoom.ofDownload(room));
     }
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n));
-        return table(new Stop(release, null), filter, Set.of(), readings.stream());
+        return table(new Stop(release, null), filter, Set.of(), readings.stream(), DetailsRoom.ofAnswer(room));
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
@@ -85,7 +86,7 @@ public final class Listings {
         Stream<Reading> readings = period.spansDays()
                 ? risersOverDays(new Stop(period), selection, filter, n)
                 : readings(release, period, () -> largest(period.spans().getFirst(), filter, n)).stream();
-        return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings);
+        return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings, DetailsRoom.ofAnswer(room));
     }
 
     /**
@@ -151,7 +152,7 @@ public final class Listings {
                                 group -> -group.getValue().size()))
                         .limit(n)
                         .map(group -> group.getValue().cells(group.getKey())),
-                layout.counted()));
+                layout.counted()), DetailsRoom.ofAnswer(room));
     }
 
     /** The keys that are listed at the end of a stop, or of any of its days. */
@@ -250,8 +251,8 @@ public final class Listings {
         }
     }
 
-    private Table table(Stop stop, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {
-        return new Details(catalogue).addTo(layout(stop, filter, extras).table(summary(stop.release()), readings));
+    private Table table(Stop stop, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings, DetailsRoom forDetails) {
+        return new Details(catalogue).addTo(layout(stop, filter, extras).table(summary(stop.release()), readings), forDetails);
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {

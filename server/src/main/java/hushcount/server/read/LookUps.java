@@ -49,7 +49,7 @@ public final class LookUps {
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
         List<String> groupBy = body.groupBy();
-        return details.addTo(
+        return withDetails(
                 groupBy == null
                         ? layout.table(summary, readings.all())
                         : new Table(
@@ -71,7 +71,7 @@ public final class LookUps {
         List<String> groupBy = body.groupBy();
         if (groupBy == null) {
             RowReadings readings = stretch(timeline, timeline.stops(), body).readings;
-            return details.addTo(readings.layout().table(Map.of(), readings.all()));
+            return withDetails(readings.layout().table(Map.of(), readings.all()));
         }
         List<Stretch> stretches = namedAlike(timeline.stops()).stream()
                 .map(stops -> stretch(timeline, stops, body))
@@ -82,7 +82,7 @@ public final class LookUps {
                 .map(RowLayout::figures)
                 .max(Comparator.comparingInt(some -> some.columns().size()))
                 .orElseThrow();
-        return details.addTo(new Table(
+        return withDetails(new Table(
                 Map.of(),
                 Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(figures, groupBy).stream())
                         .toList(),
@@ -132,7 +132,7 @@ public final class LookUps {
         KeyList keys = body.keysOf(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings = new Readings(lookUp(), room, movers.stops(), period.end(), keys.encoded(), false);
-        return details.addTo(movers.rank(readings, keys, body.groupBy()));
+        return withDetails(movers.rank(readings, keys, body.groupBy()));
     }
 
     /** The keys are in the encoding of the first stop's day. */
@@ -147,7 +147,7 @@ public final class LookUps {
     private Table rowsOfKey(List<Stop> stops, Map<String, String> key) {
         RowReadings readings =
                 read(stops, List.of(stops.getFirst().release().keys().encode(key)));
-        return details.addTo(readings.layout().table(Map.of(), readings.all()));
+        return withDetails(readings.layout().table(Map.of(), readings.all()));
     }
 
     private static @Nullable Object[] sums(RowReadings readings, FigureColumns figures, int stop, Group group) {
@@ -159,5 +159,9 @@ public final class LookUps {
         row[0] = stop.release().minute();
         System.arraycopy(cells, 0, row, 1, cells.length);
         return row;
+    }
+
+    private Table withDetails(Table table) {
+        return details.addTo(table, DetailsRoom.ofAnswer(room));
     }
 }

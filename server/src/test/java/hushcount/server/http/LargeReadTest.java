@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.read.LookUps;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
@@ -62,6 +63,23 @@ class LargeReadTest extends WithStagedNode {
 
         assertThat(top.rows()).hasSize(300);
         assertThat(reserved.get()).isGreaterThan(290 * 1000);
+    }
+
+    @Test
+    void aLookUpReservesItsItemsDetails() throws Exception {
+        String records = IntStream.range(0, 1000)
+                .mapToObj(record -> "hit,%s%d\n".formatted("x".repeat(900), record))
+                .collect(Collectors.joining());
+        assertThat(node.post("operator", "/v1/catalogue", "text/csv", "track,title\n" + records).status()).isEqualTo(200);
+
+        Table row = new LookUps(Environment.SYSTEM, node.counters, node.catalogue.current(), room)
+                .one(
+                        new Releases(Environment.SYSTEM, node.controller, node.controller).latest(),
+                        null,
+                        Map.of("track", "hit", "region", "US"));
+
+        assertThat(row.rows().toList()).hasSize(1);
+        assertThat(reserved.get()).isGreaterThan(4 * 900 * 1000);
     }
 
     /** Each key is in a region of its own, so each needs tallies and an estimator on both days. */
