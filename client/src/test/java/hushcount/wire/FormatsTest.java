@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FormatsTest {
@@ -116,7 +116,8 @@ class FormatsTest {
 
     @Test
     void aBatchHoldsAllFieldsOfTwoDays() {
-        List<String> fields = IntStream.range(0, 2 * 64).mapToObj(field -> "f" + field).collect(Collectors.toList());
+        List<String> fields =
+                IntStream.range(0, 2 * 64).mapToObj(field -> "f" + field).collect(Collectors.toList());
         EventBatch.Writer writer = new EventBatch.Writer(fields).add(1, 1, 1, NOW);
         fields.forEach(writer::value);
 

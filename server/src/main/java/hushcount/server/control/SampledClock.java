@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import java.util.function.Supplier;
 import hushcount.env.Clock;
 import hushcount.server.control.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
@@ -19,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**

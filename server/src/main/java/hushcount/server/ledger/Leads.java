@@ -132,6 +132,11 @@ final class Leads implements AutoCloseable {
                     : null;
         }
         return new Proposer.Orders(
-                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy));
+                time.getAsLong(),
+                disputed,
+                disputedLater,
+                barrier.awaitedMillis(),
+                openDays,
+                splits.childToSplitOff(copy));
     }
 }

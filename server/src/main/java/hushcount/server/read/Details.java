@@ -35,9 +35,10 @@ record Details(Catalogue catalogue) {
 
     private @Nullable Object[] extended(@Nullable Object[] cells, String item, List<Column> added, DetailsRoom room) {
         List<Catalogue.Row> rows = catalogue.rowsOf(item);
-            room.makeRoomFor(rows.stream()
-                    .flatMapToLong(row -> added.stream().mapToLong(column -> row.get(column.name()).length()))
-                    .sum());
+        room.makeRoomFor(rows.stream()
+                .flatMapToLong(row -> added.stream()
+                        .mapToLong(column -> row.get(column.name()).length()))
+                .sum());
         @Nullable Object[] longer = Arrays.copyOf(cells, cells.length + added.size());
         for (int i = 0; i < added.size() && !rows.isEmpty(); i++) {
             String column = added.get(i).name();

@@ -144,15 +144,17 @@ public final class Listings {
                             .filter(Objects::nonNull)
                             .forEach(sum -> sum.add(reading)));
         }
-        return details.addTo(new Table(
-                summary(release),
-                Sum.columns(figures, groupBy),
-                sums.entrySet().stream()
-                        .sorted(Comparator.comparingLong(
-                                group -> -group.getValue().size()))
-                        .limit(n)
-                        .map(group -> group.getValue().cells(group.getKey())),
-                layout.counted()), DetailsRoom.ofAnswer(room));
+        return details.addTo(
+                new Table(
+                        summary(release),
+                        Sum.columns(figures, groupBy),
+                        sums.entrySet().stream()
+                                .sorted(Comparator.comparingLong(
+                                        group -> -group.getValue().size()))
+                                .limit(n)
+                                .map(group -> group.getValue().cells(group.getKey())),
+                        layout.counted()),
+                DetailsRoom.ofAnswer(room));
     }
 
     /** The keys that are listed at the end of a stop, or of any of its days. */
@@ -251,8 +253,10 @@ public final class Listings {
         }
     }
 
-    private Table table(Stop stop, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings, DetailsRoom forDetails) {
-        return new Details(catalogue).addTo(layout(stop, filter, extras).table(summary(stop.release()), readings), forDetails);
+    private Table table(
+            Stop stop, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings, DetailsRoom forDetails) {
+        return new Details(catalogue)
+                .addTo(layout(stop, filter, extras).table(summary(stop.release()), readings), forDetails);
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {

@@ -1,9 +1,9 @@
 package hushcount.server.view;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The time that a group may act on. */
 public interface ClusterClock {

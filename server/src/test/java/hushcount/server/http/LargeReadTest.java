@@ -2,12 +2,13 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.read.LookUps;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.Cadence;
+import hushcount.server.read.Catalogues;
 import hushcount.server.read.Listings;
+import hushcount.server.read.LookUps;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Room;
@@ -70,13 +71,14 @@ class LargeReadTest extends WithStagedNode {
         String records = IntStream.range(0, 1000)
                 .mapToObj(record -> "hit,%s%d\n".formatted("x".repeat(900), record))
                 .collect(Collectors.joining());
-        assertThat(node.post("operator", "/v1/catalogue", "text/csv", "track,title\n" + records).status()).isEqualTo(200);
+        assertThat(node.post("operator", "/v1/catalogue", "text/csv", "track,title\n" + records)
+                        .status())
+                .isEqualTo(200);
 
-        Table row = new LookUps(Environment.SYSTEM, node.counters, node.catalogue.current(), room)
-                .one(
-                        new Releases(Environment.SYSTEM, node.controller, node.controller).latest(),
-                        null,
-                        Map.of("track", "hit", "region", "US"));
+        Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
+        Table row = new LookUps(
+                        Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), room)
+                .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
 
         assertThat(row.rows().toList()).hasSize(1);
         assertThat(reserved.get()).isGreaterThan(4 * 900 * 1000);

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import java.util.function.Supplier;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.state.DayRules;
@@ -11,7 +10,6 @@ import hushcount.server.raft.Replica;
 import hushcount.server.view.ClockOffset;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
-import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,13 @@ public final class Proposer {
      * @param awaitedMillis a time that someone waits for the shard to reach, which is logged even within a minute
      * @param days the rules of the days that are not over
      */
-    public record Orders(long timeMillis, boolean disputed, Supplier<CompletableFuture<Boolean>> disputedLater, long awaitedMillis, List<DayRules> days, int splitChild) {}
+    public record Orders(
+            long timeMillis,
+            boolean disputed,
+            Supplier<CompletableFuture<Boolean>> disputedLater,
+            long awaitedMillis,
+            List<DayRules> days,
+            int splitChild) {}
 
     private final Environment env;
     private final Replica replica;
@@ -124,7 +129,10 @@ public final class Proposer {
             }
             pace.sent(now, parts.size(), now - parts.getFirst().arrivalNanos);
             List<EventBatch> batches = parts.stream().map(part -> part.batch).toList();
-            send(entry(news, orders, batches), parts, isTimeInDoubt(committed, orders) ? IN_DOUBT : orders.disputedLater());
+            send(
+                    entry(news, orders, batches),
+                    parts,
+                    isTimeInDoubt(committed, orders) ? IN_DOUBT : orders.disputedLater());
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean owesTime =

@@ -60,10 +60,18 @@ class ProposerTest {
     }
 
     @ParameterizedTest(name = "the clocks are {0} ms behind the log, and disputed: {1}, or later: {2}")
-    @CsvSource({"0,false,false,EARLY,LATE", "1000,false,false,EARLY,LATE", "0,true,false,RETRY,RETRY", "0,false,true,RETRY,RETRY", "3600000,false,false,RETRY,RETRY"})
-    void noEventIsRefusedByATimeThatIsInDoubt(long behindMillis, boolean disputed, boolean later, Verdict early, Verdict late) {
+    @CsvSource({
+        "0,false,false,EARLY,LATE",
+        "1000,false,false,EARLY,LATE",
+        "0,true,false,RETRY,RETRY",
+        "0,false,true,RETRY,RETRY",
+        "3600000,false,false,RETRY,RETRY"
+    })
+    void noEventIsRefusedByATimeThatIsInDoubt(
+            long behindMillis, boolean disputed, boolean later, Verdict early, Verdict late) {
         var outcome = proposer.submit(batch(4, user -> user));
-        proposer.lead(STANDING, new Proposer.Orders(T0 - behindMillis, disputed, () -> completedFuture(later), 0, RULES, 0));
+        proposer.lead(
+                STANDING, new Proposer.Orders(T0 - behindMillis, disputed, () -> completedFuture(later), 0, RULES, 0));
         Verdicts logged = new Verdicts(4);
         logged.set(0, Verdict.EARLY);
         logged.set(1, Verdict.LATE);
