@@ -45,7 +45,6 @@ public final class Proposer {
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
-    private static final Supplier<CompletableFuture<Boolean>> IN_DOUBT = () -> CompletableFuture.completedFuture(true);
 
     /**
      * What the cluster wants of the shard now.
@@ -132,7 +131,9 @@ public final class Proposer {
             send(
                     entry(news, orders, batches),
                     parts,
-                    isTimeInDoubt(committed, orders) ? IN_DOUBT : orders.disputedLater());
+                    isTimeInDoubt(committed, orders)
+                            ? () -> CompletableFuture.completedFuture(true)
+                            : orders.disputedLater());
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean owesTime =
