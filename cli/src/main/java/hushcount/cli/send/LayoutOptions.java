@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -78,6 +79,18 @@ public final class LayoutOptions {
                 ? Optional.empty()
                 : Optional.of("--field or --fallback %s=...: no such field is needed, only %s"
                         .formatted(String.join("=..., ", unneeded), String.join(", ", needed)));
+    }
+
+    /** Equal for command lines that read each record alike. */
+    List<?> meaning() {
+        return List.of(
+                new TreeSet<>(fieldNames),
+                fallbacks,
+                new TreeSet<>(conditions),
+                idsFromContent,
+                String.valueOf(unit),
+                String.valueOf(zone),
+                String.valueOf(pattern));
     }
 
     EventLayout layout(List<String> keyFields, boolean readIds) {

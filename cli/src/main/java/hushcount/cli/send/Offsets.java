@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,7 @@ final class Offsets implements ConsumerRebalanceListener {
     private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(5);
 
     private final Consumer<?, ?> consumer;
+    private final Mark mark;
     private final Refusals refusals;
     private final BooleanSupplier topicChanged;
     /** As many as the destination has batches in flight. */
@@ -36,12 +38,20 @@ final class Offsets implements ConsumerRebalanceListener {
 
     private final Map<TopicPartition, OffsetAndMetadata> read = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> ready = new HashMap<>();
+    /** They have their receipts, and are ready once the options are no longer in doubt. */
+    private final Map<TopicPartition, OffsetAndMetadata> held = new HashMap<>();
+    /** Those of {@link #held} that no commit's {@link Mark} tells of yet. */
+    private final Map<TopicPartition, OffsetAndMetadata> unmarked = new HashMap<>();
+
+    private boolean wasInDoubt;
     private Deadline nextCommit = Deadline.after(PERIOD);
     private boolean assigned;
 
-    private record Poll(CompletableFuture<Receipt> accounted, Map<TopicPartition, OffsetAndMetadata> next) {}
+    private record Poll(
+            CompletableFuture<Receipt> accounted, Map<TopicPartition, OffsetAndMetadata> next, boolean inDoubt) {}
 
-    Offsets(Consumer<?, ?> consumer, Refusals refusals, BooleanSupplier topicChanged) {
+    Offsets(Consumer<?, ?> consumer, Mark mark, Refusals refusals, BooleanSupplier topicChanged) {
+        this.mark = mark;
         this.topicChanged = topicChanged;
         this.consumer = consumer;
         this.refusals = refusals;
@@ -52,16 +62,23 @@ final class Offsets implements ConsumerRebalanceListener {
         return assigned;
     }
 
-    /** Notes that the destination has been given all that comes before these offsets. */
-    void advance(Map<TopicPartition, OffsetAndMetadata> next) {
-        next.forEach((partition, offset) -> read.put(partition, ConsumerGroup.marked(offset)));
+    /** Commits first offsets at once, or records that come and go while nobody reads would leave no gap. */
+    void begin(Map<TopicPartition, OffsetAndMetadata> first) {
+        first.forEach((partition, offset) -> ready.put(partition, Mark.plain(offset)));
+        commit();
     }
 
-    /** The receipt is for all that was given so far. */
-    void commitAfter(CompletableFuture<Receipt> accounted) {
-        if (!read.isEmpty()) {
-            waiting.add(new Poll(accounted, new HashMap<>(read)));
+    /** Notes that the destination has been given all that comes before these offsets. */
+    void advance(Map<TopicPartition, OffsetAndMetadata> next) {
+        next.forEach((partition, offset) -> read.put(partition, Mark.plain(offset)));
+    }
+
+    /** The receipt is for all that was given so far. While the options are in doubt, the offsets stay where they are. */
+    void commitAfter(CompletableFuture<Receipt> accounted, boolean inDoubt) {
+        if (!read.isEmpty() || inDoubt != wasInDoubt) {
+            waiting.add(new Poll(accounted, new HashMap<>(read), inDoubt));
             read.clear();
+            wasInDoubt = inDoubt;
         }
         while (!waiting.isEmpty() && waiting.getFirst().accounted.isDone()) {
             awaitFirst();
@@ -98,8 +115,7 @@ final class Offsets implements ConsumerRebalanceListener {
 
     private void forget(Collection<TopicPartition> partitions) {
         waiting.forEach(poll -> poll.next.keySet().removeAll(partitions));
-        read.keySet().removeAll(partitions);
-        ready.keySet().removeAll(partitions);
+        List.of(read, held, unmarked, ready).forEach(offsets -> offsets.keySet().removeAll(partitions));
     }
 
     /** A poll without a final receipt stays first, so that nothing after it is ever committed. */
@@ -108,22 +124,53 @@ final class Offsets implements ConsumerRebalanceListener {
             throw new Failure(
                     "some records got no verdict, so their offsets are not committed. Run the command again.");
         }
-        ready.putAll(waiting.removeFirst().next);
+        Poll poll = waiting.removeFirst();
+        held.putAll(poll.next);
+        if (poll.inDoubt) {
+            unmarked.putAll(poll.next);
+        } else {
+            ready.putAll(held);
+            held.clear();
+            unmarked.clear();
+        }
+    }
+
+    /** Readies the held partitions' offsets once more as they stand, marked with how far they were read. */
+    private void markHeld() {
+        if (unmarked.isEmpty()) {
+            return;
+        }
+        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(unmarked.keySet(), COMMIT_PATIENCE);
+        unmarked.forEach((partition, next) -> {
+            OffsetAndMetadata standing = ready.getOrDefault(partition, committed.get(partition));
+            // Without one, the records that are still there would be passed over.
+            if (standing != null) {
+                ready.put(partition, mark.held(standing, next.offset()));
+            }
+        });
+        unmarked.clear();
+    }
+
+    private void startOver() {
+        Progress.note("The topic was deleted and made again, and is read from its start.");
+        forget(consumer.assignment());
+        consumer.seekToBeginning(consumer.assignment());
+        // Kafka has deleted the group's offsets with the topic.
+        consumer.beginningOffsets(consumer.assignment(), COMMIT_PATIENCE)
+                .forEach((partition, first) -> ready.put(partition, Mark.plain(new OffsetAndMetadata(first))));
     }
 
     private void commit() {
         nextCommit = Deadline.after(PERIOD);
-        if (ready.isEmpty()) {
+        if (ready.isEmpty() && unmarked.isEmpty()) {
             return;
         }
         try {
             refusals.store();
             if (topicChanged.getAsBoolean()) {
-                Progress.note("The topic was deleted and made again, and is read from its start.");
-                forget(consumer.assignment());
-                consumer.seekToBeginning(consumer.assignment());
-                return;
+                startOver();
             }
+            markHeld();
             consumer.commitSync(ready, COMMIT_PATIENCE);
             ready.clear();
         } catch (KafkaException e) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -17,43 +16,40 @@ import org.apache.kafka.common.TopicPartition;
 final class Positions {
     private final Consumer<?, ?> consumer;
     private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
+    private final Mark mark;
     private final boolean mayPassGaps;
 
     Positions(
             Consumer<?, ?> consumer,
             Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets,
+            Mark mark,
             boolean mayPassGaps) {
+        this.mark = mark;
         this.formerOffsets = formerOffsets;
         this.consumer = consumer;
         this.mayPassGaps = mayPassGaps;
     }
 
-    /** Moves the consumer, and returns its new offsets. */
-    Map<TopicPartition, OffsetAndMetadata> mend(InvalidOffsetException problem, Destination destination)
-            throws IOException {
-        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
-        Map<TopicPartition, Long> offsets = problem instanceof OffsetOutOfRangeException outside
-                ? resume(outside, destination)
-                : begin(problem.partitions());
-        offsets.forEach((partition, offset) -> next.put(partition, new OffsetAndMetadata(offset)));
-        next.forEach(consumer::seek);
-        return next;
-    }
-
-    private Map<TopicPartition, Long> begin(Set<TopicPartition> partitions) {
+    /** Moves the consumer in partitions that have no offset, and returns their first ones. */
+    Map<TopicPartition, OffsetAndMetadata> begin(Set<TopicPartition> partitions) {
         Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(partitions));
         offsets.putAll(formerOffsets.apply(partitions));
-        return offsets;
+        return seek(offsets);
     }
 
-    private Map<TopicPartition, Long> resume(OffsetOutOfRangeException problem, Destination destination)
+    /** Moves the consumer in partitions that no longer have its offset, and returns the new ones. */
+    Map<TopicPartition, OffsetAndMetadata> resume(OffsetOutOfRangeException problem, Destination destination)
             throws IOException {
+        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(problem.partitions());
         Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(problem.partitions()));
         for (var wanted : problem.offsetOutOfRangePartitions().entrySet()) {
             TopicPartition partition = wanted.getKey();
             long first = offsets.getOrDefault(partition, 0L);
             if (wanted.getValue() < first) {
-                passGap(TopicRecords.sourceOf(partition), wanted.getValue(), first, destination);
+                long firstUnread = Math.max(wanted.getValue(), mark.firstUnread(committed.get(partition)));
+                if (firstUnread < first) {
+                    passGap(TopicRecords.sourceOf(partition), firstUnread, first, destination);
+                }
                 continue;
             }
             // The log was cut back or made anew, so records that were not read may now have old offsets.
@@ -64,7 +60,14 @@ final class Positions {
             Progress.note("%s no longer has the offset %d, and is read again from %d."
                     .formatted(TopicRecords.sourceOf(partition), wanted.getValue(), offsets.get(partition)));
         }
-        return offsets;
+        return seek(offsets);
+    }
+
+    private Map<TopicPartition, OffsetAndMetadata> seek(Map<TopicPartition, Long> offsets) {
+        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+        offsets.forEach((partition, offset) -> next.put(partition, new OffsetAndMetadata(offset)));
+        next.forEach(consumer::seek);
+        return next;
     }
 
     private void passGap(String source, long from, long to, Destination destination) throws IOException {

@@ -125,7 +125,9 @@ public final class SendCommand implements Callable<Integer> {
                             options.idsFromOffsets,
                             refusals.needsRecords()),
                     !dryRun);
-            TopicSource source = new TopicSource(kafka, group, options, records, refusals, dryRun);
+            Mark mark = new Mark(
+                    Mark.digest(List.of(layoutOptions.meaning(), options.idsFromOffsets, options.registry != null)));
+            TopicSource source = new TopicSource(kafka, group, mark, options, records, refusals, dryRun);
             try (Closeable _ =
                     options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {
                 return send(source, client, refusals);

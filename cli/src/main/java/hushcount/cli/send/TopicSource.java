@@ -10,13 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -28,6 +28,7 @@ final class TopicSource implements Source {
 
     private final Kafka kafka;
     private final ConsumerGroup group;
+    private final Mark mark;
     private final TopicOptions options;
     private final Refusals refusals;
     private final boolean dryRun;
@@ -40,12 +41,14 @@ final class TopicSource implements Source {
     TopicSource(
             Kafka kafka,
             ConsumerGroup group,
+            Mark mark,
             TopicOptions options,
             TopicRecords records,
             Refusals refusals,
             boolean dryRun) {
         this.kafka = kafka;
         this.group = group;
+        this.mark = mark;
         this.options = options;
         this.refusals = refusals;
         this.dryRun = dryRun;
@@ -80,26 +83,29 @@ final class TopicSource implements Source {
             this.destination = destination;
             ends = consumer.endOffsets(kafka.partitions(consumer, options.topic()));
             positions = new Positions(
-                    consumer, partitions -> group.formerOffsets(kafka, partitions), dryRun || refusals.needsRecords());
+                    consumer,
+                    partitions -> group.formerOffsets(kafka, partitions),
+                    mark,
+                    dryRun || refusals.needsRecords());
         }
 
         void rehearse() throws IOException {
             consumer.assign(ends.keySet());
             for (boolean atEnd = false; !stopping && !atEnd; ) {
-                atEnd = step(_ -> {}, () -> isAt(ends, consumer));
+                atEnd = step(_ -> {}, _ -> {}, () -> isAt(ends, consumer));
                 destination.flush().join();
             }
         }
 
         void deliver(TopicIdentity identity) throws IOException {
-            Offsets offsets = new Offsets(consumer, refusals, identity::hasChanged);
+            Offsets offsets = new Offsets(consumer, mark, refusals, identity::hasChanged);
             consumer.subscribe(List.of(options.topic()), offsets);
             for (boolean atEnd = false; !stopping && !atEnd; ) {
-                atEnd = step(offsets::advance, () -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
-                CompletableFuture<Receipt> receipt = destination.flush();
-                if (!records.areOptionsInDoubt()) {
-                    offsets.commitAfter(receipt);
-                }
+                atEnd = step(
+                        offsets::begin,
+                        offsets::advance,
+                        () -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
+                offsets.commitAfter(destination.flush(), records.areOptionsInDoubt());
             }
             offsets.commitAll();
         }
@@ -111,7 +117,9 @@ final class TopicSource implements Source {
 
         /** Passes on one poll, and tells whether that was the last. */
         private boolean step(
-                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> advance, BooleanSupplier atEnd)
+                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin,
+                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> advance,
+                BooleanSupplier atEnd)
                 throws IOException {
             try {
                 try {
@@ -119,10 +127,10 @@ final class TopicSource implements Source {
                     records.pass(polled, destination);
                     advance.accept(polled.nextOffsets());
                     return atEnd.getAsBoolean();
-                } catch (InvalidOffsetException e) {
-                    // A first offset is committed too, or records that come and go while nobody reads would leave no
-                    // gap.
-                    advance.accept(positions.mend(e, destination));
+                } catch (NoOffsetForPartitionException e) {
+                    begin.accept(positions.begin(e.partitions()));
+                } catch (OffsetOutOfRangeException e) {
+                    advance.accept(positions.resume(e, destination));
                 }
             } catch (KafkaException e) {
                 if (!Kafka.isOutage(e)) {

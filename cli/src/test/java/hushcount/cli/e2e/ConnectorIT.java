@@ -29,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -60,6 +61,7 @@ class ConnectorIT {
     private static final Instant DROPPED = Instant.parse("2026-03-08T00:05:00Z");
     private static final String EXACT = "privacy.epsilon = 1e7\nprivacy.delta = 1e-9\ncaps.points = 100\n";
     private static final String WITH_ARTIST = EXACT + "[[rollups]]\nkey = [\"artist\"]\nshare = 0.2\n";
+    private static final String SONG = ", \"kind\": \"song\"";
     private static final int PLAYS = 200;
 
     private Broker broker;
@@ -169,8 +171,7 @@ class ConnectorIT {
         // A run that has read nothing still marks where the group began.
         send("short", "--until-end").finish().ok();
         produce("short", n -> play("a" + n, EVE, ""));
-        join(admin.deleteRecords(Map.of(new TopicPartition("short", 0), RecordsToDelete.beforeOffset(150)))
-                .all());
+        deleteBefore("short", 150);
 
         send("short", "--until-end").finish().failsWith("offsets 0 to 149", "--refused");
         assertThat(committed("short")).isZero();
@@ -184,6 +185,62 @@ class ConnectorIT {
 
         Files.write(work.resolve("login"), List.of("auto.offset.reset=latest"), StandardOpenOption.APPEND);
         send("short", "--until-end").finish().failsWith("auto.offset.reset must be earliest");
+    }
+
+    @Test
+    void aConnectorThatIsKilledWhileItSkipsEveryRecordReportsWhatIsDeletedAfterThose() throws IOException {
+        create("killed", 1);
+        // A member with a name takes its killed self's partitions at once.
+        Files.write(work.resolve("login"), List.of("group.instance.id=one"), StandardOpenOption.APPEND);
+        produce("killed", n -> play("a" + n, EVE, ""));
+        try (Cli.Run run = send("killed", "--where kind=song")) {
+            run.await(() -> hasReadTo("killed", PLAYS));
+            run.process().destroyForcibly().onExit().join();
+        }
+        assertThat(committed("killed")).isZero();
+        produce("killed", n -> play("b" + n, EVE, SONG));
+        deleteBefore("killed", 2 * PLAYS);
+
+        send("killed", "--until-end --where kind=song").finish().failsWith("offsets 200 to 399");
+    }
+
+    @Test
+    void recordsThatWereReadAndHeldBackAreUnreadOnlyToOtherOptions() {
+        create("rare", 1);
+        String options = "--until-end --json --where kind=song";
+        produce("rare", n -> play("a" + n, EVE, SONG));
+        send("rare", options).finish().ok();
+        produce("rare", n -> n == 0 ? "{broken" : play("b" + n, EVE, ""));
+        send("rare", options).finish().exits(3);
+        assertThat(committed("rare")).isEqualTo(PLAYS);
+        deleteBefore("rare", 2 * PLAYS);
+        produce("rare", n -> play("c" + n, EVE, SONG));
+
+        send("rare", "--until-end --where kind=pod").finish().failsWith("offsets 200 to 399");
+        send("rare", options + " --field user=event_id").finish().failsWith("offsets 200 to 399");
+        assertThat(send("rare", options).finish().json().get("counted").asInt()).isEqualTo(PLAYS);
+        assertThat(committed("rare")).isEqualTo(3 * PLAYS);
+    }
+
+    @Test
+    void aTopicThatIsMadeAgainGetsFirstOffsetsThoughEveryRecordIsSkipped() throws IOException {
+        create("anew", 1);
+        produce("anew", n -> play("a" + n, EVE, ""));
+        try (Cli.Run run = send("anew", "--where kind=song")) {
+            run.await(() -> hasReadTo("anew", PLAYS));
+            signal(run, "STOP");
+            try {
+                join(admin.deleteTopics(List.of("anew")).all());
+                create("anew", 1);
+                produce("anew", n -> play("b" + n, EVE, ""));
+                produce("anew", n -> play("c" + n, EVE, ""));
+            } finally {
+                signal(run, "CONT");
+            }
+            run.await(() -> hasReadTo("anew", 2 * PLAYS));
+            assertThat(run.err()).contains("made again");
+            assertThat(committed("anew")).isZero();
+        }
     }
 
     @Test
@@ -423,11 +480,22 @@ class ConnectorIT {
         }
     }
 
+    private void deleteBefore(String topic, long offset) {
+        join(admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                .all());
+    }
+
     private long committed(String group) {
+        return offsets(group).mapToLong(OffsetAndMetadata::offset).sum();
+    }
+
+    private boolean hasReadTo(String group, long offset) {
+        return offsets(group).anyMatch(held -> held.metadata().endsWith("first-unread=" + offset));
+    }
+
+    private Stream<OffsetAndMetadata> offsets(String group) {
         return join(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).values().stream()
-                .filter(Objects::nonNull)
-                .mapToLong(OffsetAndMetadata::offset)
-                .sum();
+                .filter(Objects::nonNull);
     }
 
     private long counted(Instant day) {
