@@ -65,7 +65,8 @@ final class KeyFile {
     ArrayNode keys(Api api, Map<String, String> shared, List<String> groupBy, Instant release) throws IOException {
         JsonNode day = api.read("/v1/privacy?day=" + LocalDate.ofInstant(release, ZoneOffset.UTC))
                 .require();
-        List<String> columns = Stream.concat((key != null ? key : fields(day)).stream(), groupBy.stream())
+        List<String> keyFields = key != null ? key : fields(day);
+        List<String> columns = Stream.concat(keyFields.stream(), groupBy.stream())
                 .distinct()
                 .filter(column -> !shared.containsKey(column))
                 .toList();
@@ -76,16 +77,21 @@ final class KeyFile {
                             ? "the fields given leave nothing to read from " + file
                             : "--field may only name " + String.join(", ", columns));
         }
-        List<String> stored = api.read("/v1/catalogue")
+        // Only a label may be left to the stored catalogue. A key without one of its fields would be another rollup's.
+        List<String> optional = api.read("/v1/catalogue")
                 .require()
                 .required("columns")
                 .valueStream()
                 .map(JsonNode::asString)
-                .filter(column -> columns.contains(column) && !renamed.containsKey(column))
+                .filter(column ->
+                        columns.contains(column) && !keyFields.contains(column) && !renamed.containsKey(column))
                 .toList();
         ArrayNode keys = Json.MAPPER.createArrayNode();
         EventLayout layout = EventLayout.ofFields(
-                columns, stored, renamed, field -> RowLayout.fieldColumn(field).name());
+                columns,
+                optional,
+                renamed,
+                field -> RowLayout.fieldColumn(field).name());
         for (List<String> values : read(layout, columns.size(), day)) {
             ObjectNode each = keys.addObject();
             shared.forEach(each::put);

@@ -1,0 +1,91 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file of keys, where the artist is both a rollup's field and the stored catalogue's column. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KeyFileIT {
+    private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
+    private static final String SETTINGS = """
+            privacy.epsilon = 1e7
+            rollups = [{key = ["artist", "region"], share = 0.2}, {key = ["region"], share = 0.2}]
+            """;
+
+    private LocalCluster cluster;
+    private Path work;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+        work = dir;
+        cluster = LocalCluster.builder(dir.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(START)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        run("admin catalogue store input.csv", "track,artist\nAda1,Ada\nBo1,Bo\nCy1,Cy\n")
+                .ok();
+        run(
+                        "send input.csv",
+                        "event_id,user,time,track,artist,region\n" + plays("Ada", 100) + plays("Bo", 200)
+                                + plays("Cy", 500))
+                .ok();
+        cluster.setClock(START.plusSeconds(60));
+        cluster.awaitPublished(START);
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aFieldOfTheKeyIsNeededThoughTheCatalogueHasItsColumn() throws IOException {
+        String sum = "get --catalogue input.csv --key artist,region --sum --format json";
+
+        assertThat(run(sum, "artist,region\nAda,US\nBo,US\n")
+                        .json()
+                        .at("/sum/count")
+                        .asInt())
+                .isEqualTo(300);
+        run(sum, "artist,region\nAda,US\n,US\nBo,US\n").failsWith("line 3", "artist");
+        run(sum, "Artist Name,region\nAda,US\nBo,US\n").failsWith("has no column", "artist");
+    }
+
+    @Test
+    void aLabelThatTheFileLacksComesFromTheCatalogue() throws IOException {
+        Cli.Run run = run(
+                "get --catalogue input.csv --group-by artist --format json",
+                "track,region,artist\nAda1,US,\nBo1,US,Own\n");
+
+        assertThat(run.json().get("rows"))
+                .extracting(row -> row.get("artist").asString() + " " + row.get("count"))
+                .containsExactly("Ada 100", "Own 200");
+    }
+
+    private Cli.Run run(String command, String input) throws IOException {
+        Files.writeString(work.resolve("input.csv"), input);
+        return Cli.in(work).run((Object[]) (command + " --dir cluster").split(" "));
+    }
+
+    private static String plays(String artist, int listeners) {
+        return IntStream.range(0, listeners)
+                .mapToObj(n -> "e,%1$s%2$d,%3$s,%1$s1,%1$s,US\n".formatted(artist, n, START))
+                .collect(Collectors.joining());
+    }
+}
