@@ -35,7 +35,7 @@ export const isHourly = (scene) => Boolean(kind.current(scene).value);
  * @param {Key} key
  */
 export async function loadDetail(scene, key) {
-  const { minute, view } = scene;
+  const { minute, view, hasDayBefore } = scene;
   const hourly = isHourly(scene);
   if (!isWhole(key, view)) return { key, hourly, today: [], yesterday: [] };
   /** @param {number} last */
@@ -44,8 +44,8 @@ export async function loadDetail(scene, key) {
   const lookUp = (options) => read(urlOf("counts", options, key)).catch(ifAbsent);
   const [today, yesterday, sameTime, lastHour] = await Promise.all([
     seriesUpTo(minute),
-    seriesUpTo(midnightBefore(minute) - 1).catch(ifAbsent),
-    lookUp(sameTimeYesterday(minute)),
+    hasDayBefore ? seriesUpTo(midnightBefore(minute) - 1).catch(ifAbsent) : undefined,
+    hasDayBefore ? lookUp(sameTimeYesterday(minute)) : undefined,
     lookUp({ minute: formatMinute(minute), since: "1h" }),
   ]);
   return { key, hourly, today, yesterday: yesterday ?? [], sameTime, lastHour };

@@ -12,6 +12,10 @@ export const viewsOf = (privacy) => [privacy, ...privacy.rollups];
 /** @param {View} view */
 export const idOfView = (view) => view.key.join(",");
 
+/** @type {(one: View, other: View) => boolean} */
+export const haveSameFields = (one, other) =>
+  one.key.length === other.key.length && one.key.every((field) => other.key.includes(field));
+
 /** @param {Key} key */
 export const idOfKey = (key) => JSON.stringify([...key]);
 

@@ -58,7 +58,7 @@ export async function loadRanking(scene) {
   const rows = await readRows(rankingUrl(scene, ROWS));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
   const dayBefore =
-    rising || group
+    rising || group || !scene.hasDayBefore
       ? undefined
       : await readRows(urlOf("counts"), { ...sameTimeYesterday(minute), keys }).catch(ifAbsent);
   return rows.map((row, place) => ({

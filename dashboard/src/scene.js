@@ -1,7 +1,7 @@
 import { CHOSEN, FILTER, setting, valuesOf } from "./address.js";
-import { Problem, read, urlOf } from "./api.js";
+import { ifAbsent, Problem, read, urlOf } from "./api.js";
 import { columnsFor, groupsAmong } from "./catalogue.js";
-import { idOfView, subjectOf, viewsOf } from "./keys.js";
+import { haveSameFields, idOfView, subjectOf, viewsOf } from "./keys.js";
 import { DAY, formatDay, formatMinute, parseMinute } from "./time.js";
 
 /**
@@ -18,14 +18,16 @@ export function minuteToShow(address, latest) {
   return Math.max(midnight, Math.min(midnight + DAY - 1, latest ?? Infinity));
 }
 
+/** @type {(minute: number) => Promise<Privacy>} */
+const privacyAt = (minute) => read(urlOf("privacy", { day: formatDay(minute) }));
+
 /**
  * @param {Question} question
  * @returns {Promise<Scene>}
  */
 export async function loadScene(question) {
   const { address, minute, catalogue } = question;
-  /** @type {Privacy} */
-  const privacy = await read(urlOf("privacy", { day: formatDay(minute) }));
+  const [privacy, yesterday] = await Promise.all([privacyAt(minute), privacyAt(minute - DAY).catch(ifAbsent)]);
   const view = viewsOf(privacy).find((each) => idOfView(each) === setting("view", address)) ?? privacy;
   const columns = columnsFor(catalogue, view);
   const groups = groupsAmong(columns);
@@ -35,6 +37,7 @@ export async function loadScene(question) {
     ...question,
     privacy,
     view,
+    hasDayBefore: yesterday !== undefined && viewsOf(yesterday).some((each) => haveSameFields(each, view)),
     columns,
     group: groups.find((name) => name === setting("by", address)),
     filters,

@@ -57,6 +57,24 @@ test("reads a region in lower case as it is typed", async () => {
   await shows(page, "#exact-key", /track = "trk:1", region = "fr"/);
 });
 
+test("finds a listed region outside the largest rows in any case", async () => {
+  const { page, lookUp } = await openLookUp(({ region }) => region === "US");
+  await lookUp("trk:1", " de ");
+  await shows(page, "#exact-key", /track = "trk:1", region = "DE"/);
+  await lookUp("paper lanterns", "Unknown");
+  await shows(page, "#exact-key", /track = "trk:1", region = "unknown"/);
+  await lookUp("trk:3", "de");
+  await shows(page, "#exact-key", /track = "trk:3", region = "DE"/);
+});
+
+test("prefers the spelling under which the track is listed to another track's", async () => {
+  const { page, lookUp } = await openLookUp(() => true);
+  await lookUp("trk:1", "fr");
+  await shows(page, "#exact-key", /track = "trk:1", region = "FR"/);
+  await lookUp("trk:2", "France");
+  await shows(page, "#exact-key", /track = "trk:2", region = "fr"/);
+});
+
 test("spells a country as most regions are spelt", async () => {
   const { page, lookUp } = await openLookUp(({ region }) => region === "fr");
   await lookUp("trk:2", "Sweden");

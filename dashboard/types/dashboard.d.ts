@@ -72,6 +72,8 @@ interface Question {
 interface Scene extends Question {
   privacy: Privacy;
   view: View;
+  /** Whether that day had this view. If not, the node would answer for an artist with her tracks, which count otherwise. */
+  hasDayBefore: boolean;
   /** Those of the catalogue that describe the view's first field. */
   columns: string[];
   /** The one of them by which the ranking adds up its rows. */
