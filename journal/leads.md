@@ -24,10 +24,10 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - Not run: the systemd unit, the alerts under Prometheus, `tls/http.pem`, `give-up` and zones.
 
 ## Clients and reads
-- Connectors with different `--where` in the default group; a registry's passing 401. A `--where` connector that has skipped all since its start, and whose offsets expire, may call records deleted that it did read.
+- Connectors with different `--where` in the default group; a registry's passing 401.
 - `--until-end` when the topic is made again at the last commit. A number in a Protobuf `Struct` as an id may read `12345.0`. A change of 64 fields to 64 others.
 - Tops of 10,000 long keys reserve after they are fetched. Drafts of known keys from two terms may run at once.
-- The dashboard may read noise for a listed region that is typed in lower case and not in the top 1,000 rows.
+- Shown twice: a connector that was paused while its topic was made again, with exactly as many records as it had read, did not read them in 15 s. Its next run did.
 - A sum of an artist in all regions and her track in one adds both as given ([A45](bugs/A45.md)).
 
 ## Fixes that no tester has tried to break
