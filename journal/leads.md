@@ -19,7 +19,6 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - After `abandon-day --no-backup`, `latest` and `/v1/privacy/budget` without `to` give 404. After a total loss the budget was once the plain sum, which is a bound but a loose one.
 - `replace` with the same host and no port probably takes another port, and does not print it. After `give-up`, a backup into a folder that lacks the lost day probably fails on every run.
 - One new node once took 80 s to join.
-- Seen once, in `WithholdingIT` on a starved machine: `abandon-day` said that no release is withheld, just after the controller changed its leader. A new leader counts its 3 s of withholding from its own start (`ControllerLeader.overdue`).
 - A 2.0.0 day with a longer end and a damaged shard, beside a shorter sound one in `checked`, may not restore. Days that a lost cluster had erased before its retention was lifted may stay in doubt.
 - Not run: the systemd unit, the alerts under Prometheus, `tls/http.pem`, `give-up` and zones.
 

@@ -37,8 +37,6 @@ import tools.jackson.databind.SerializationFeature;
 /** One term as the controller's leader, run by one thread: it publishes minutes, freezes days, and answers operators. */
 final class ControllerLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
-    private static final long WITHHELD_AFTER_MILLIS = 3000;
-
     /** What outlasts a term. */
     record Office(
             Founding founding,
@@ -62,7 +60,7 @@ final class ControllerLeader {
     private final KnownKeysPlanner knownKeys;
     private final WitnessedLog log;
     private final PlanningRounds planning;
-    private long lastOnTimeMillis;
+    private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
 
     ControllerLeader(Environment env, Office office, Roster roster)
@@ -75,7 +73,7 @@ final class ControllerLeader {
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(
                 env, new KeyHasher(office.founding().genesis().countKey()), office.counters(), office.files());
-        lastOnTimeMillis = steadyMillis();
+        punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
     }
@@ -95,14 +93,14 @@ final class ControllerLeader {
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         if (log.commit(Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
-            lastOnTimeMillis = steadyMillis();
+            punctuality.noteOnTime(steadyMillis());
             lastReleaseLagSeconds = Math.max(
                             0,
                             now().orElse(0)
                                     - Minutes.startMillis(state().progress().nextMinute()))
                     / 1000.0;
         } else if (lagMillis(now) < 0 && now.isPresent()) {
-            lastOnTimeMillis = steadyMillis();
+            punctuality.noteOnTime(steadyMillis());
         }
         log.commit(Calendar.agree(state(), nodeReports));
         clockWatch.observe(state(), steadyMillis());
@@ -112,7 +110,7 @@ final class ControllerLeader {
         if (now.isPresent()) {
             log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong())));
         }
-        long awaitedMillis = Math.max(lagMillis(now), steadyMillis() - lastOnTimeMillis);
+        long awaitedMillis = Math.max(lagMillis(now), punctuality.waitedMillis(steadyMillis()));
         planning.runIfDue(lagMillis(now) >= 0 ? OptionalLong.of(awaitedMillis) : OptionalLong.empty());
     }
 
@@ -174,6 +172,14 @@ final class ControllerLeader {
                         .valueToTree(decision.answer()));
     }
 
+    /** Throws {@link Refusal} while this leader is too new to tell whether a release is withheld. */
+    void requireKnownPunctuality() {
+        if (!overdue() && !punctuality.wasOnTime()) {
+            throw new Refusal(
+                    503, "The controller's new leader cannot tell yet whether a release is withheld. Ask again.");
+        }
+    }
+
     private Optional<DayPlan> planOf(int day, long nowMillis) {
         // Both are asked every time, so that their waits run side by side.
         Optional<Parameters> parameters = caps.next(state(), nowMillis);
@@ -190,7 +196,7 @@ final class ControllerLeader {
     }
 
     private boolean overdue() {
-        return state().progress().halted() || steadyMillis() - lastOnTimeMillis > WITHHELD_AFTER_MILLIS;
+        return state().progress().halted() || punctuality.isOverdue(steadyMillis());
     }
 
     /** Since the end of the first unpublished minute; negative while it is open. */

@@ -217,6 +217,9 @@ public final class ControllerService implements AutoCloseable {
     private CompletableFuture<byte[]> carryOut(Order order) {
         return ask(leader -> leader.carryOut(order.operator(), admin -> {
                     founding.admit(order.request(), admin.state().progress());
+                    if (order.request() instanceof AdminRequest.AbandonDay) {
+                        leader.requireKnownPunctuality();
+                    }
                     return Auditing.decide(admin, order.request());
                 }))
                 .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved

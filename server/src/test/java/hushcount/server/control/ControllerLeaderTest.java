@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
@@ -23,6 +24,7 @@ import hushcount.server.view.Roster;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -56,6 +58,7 @@ class ControllerLeaderTest implements Peers {
     private final Map<String, Witness> witnesses = new HashMap<>();
     private final Set<String> silent = new HashSet<>();
     private final List<Moment> moments = new ArrayList<>();
+    private Environment env = Environment.SYSTEM;
     private String self = "n1";
     private int silentFromMinute;
     private ViewBoard board = new ViewBoard();
@@ -79,6 +82,21 @@ class ControllerLeaderTest implements Peers {
         closeMinute();
         assertThat(moments).hasSize(3).containsOnly(new Moment(FIRST_MINUTE, FIRST_MINUTE, 0));
         assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+    }
+
+    @Test
+    void aNewLeaderDoesNotDenyWithholdingBeforeItHasSeenAReleaseOnTime() throws Exception {
+        // Its steady clock stands still.
+        env = (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("nanoTime")
+                        ? (Object) 0L
+                        : method.invoke(Environment.SYSTEM, arguments));
+        restart();
+        assertThatThrownBy(leadership::requireKnownPunctuality).hasMessageContaining("Ask again");
+        closeMinute();
+        assertThatCode(leadership::requireKnownPunctuality).doesNotThrowAnyException();
     }
 
     @Test
@@ -297,7 +315,7 @@ class ControllerLeaderTest implements Peers {
         Genesis genesis =
                 Genesis.create(roster.nodes(), Settings.DEFAULT, List.of(), PaperCluster.START.toEpochMilli());
         leadership = new ControllerLeader(
-                Environment.SYSTEM,
+                env,
                 new ControllerLeader.Office(
                         new Founding(genesis, null, null, null),
                         this,
