@@ -13,7 +13,7 @@ For an early key it also allows that nothing which was carried forward from the 
 
 On twelve fresh draws with 92 events each, the first hour's key missed in 1% of the readings. On a node, the two keys around noon missed in none of their 25.
 
-**Cost.** An evening key's interval on that day spans about 40% of its count, where it was 30%. Steady keys' are unchanged.
+**Cost.** An evening key's interval on that day spans 37% of its count, where it was 30%. Steady keys' are unchanged.
 
 **Left.** While a key's hour lies across the halfway minute, its halves look like a steady key's. Where over nine in ten events are refused, that puts a fifth of the readings that are shown above the interval.
 

@@ -331,7 +331,11 @@ public final class Estimator {
             double overflow = tallies.overflow(minute, 1 / kept.mean() - 1);
             Scaling scaling = withoutFew(scaling(trend.ratio(), kept, overflow, frozen), MIDNIGHT, minute)
                     .allowing(unmeasured);
-            Scaling afterHalfway = scalingOf(keptShare(halfway(minute), fiveEighths(minute), loosened(kept)));
+            // Without the noise, which hours that nobody played in would make boundless.
+            Scaling afterHalfway = scalingOf(new Belief(
+                    keptShare(halfway(minute), fiveEighths(minute), loosened(kept))
+                            .mean(),
+                    0));
             Scaling ofLatest = scalingOf(keptShare(lastEighth(minute), minute, loosened(lately)));
             double latestRatio = Math.max(scaling.ratio(), ofLatest.ratio() + ofLatest.up());
             return new Day(
