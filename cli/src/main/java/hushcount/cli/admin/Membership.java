@@ -107,8 +107,8 @@ final class Membership {
         }
         directory.recordMembers(members);
         System.out.printf(
-                "Added %s. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n",
-                node.id(), directory.node(node.id()).root(), node.host());
+                "Added %s, on ports %d to %d. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n",
+                node.id(), node.port(), node.peerPort(), directory.node(node.id()).root(), node.host());
     }
 
     void drain(String id) throws IOException {
