@@ -70,11 +70,17 @@ public final class Certificates {
         }
     }
 
-    /** Reads what {@link #save} wrote. */
+    /** Reads what {@link #save} wrote. Other authorities that were added to ca.pem are passed over, so that no node trusts them. */
     public static Certificates load(Path dir) throws IOException {
-        return new Certificates(
-                TrustedCertificates.read(dir.resolve(TlsFiles.AUTHORITY)).getFirst(),
-                PemFiles.readKey(dir.resolve(AUTHORITY_KEY)));
+        Path file = dir.resolve(TlsFiles.AUTHORITY);
+        List<X509Certificate> candidates = TrustedCertificates.read(file);
+        PrivateKey key = PemFiles.readKey(dir.resolve(AUTHORITY_KEY));
+        String proof = OwnersProof.make(key);
+        return candidates.stream()
+                .filter(candidate -> OwnersProof.holds(proof, candidate.getPublicKey()))
+                .findFirst()
+                .map(authority -> new Certificates(authority, key))
+                .orElseThrow(() -> new IOException(file + " has no certificate for the " + AUTHORITY_KEY + " beside it"));
     }
 
     /** Reads ca.key alone. */

@@ -77,6 +77,22 @@ class TlsTest {
     }
 
     @Test
+    void anotherAuthorityInTheOperatorsFileReachesNoNode() throws IOException {
+        Path file = dir.resolve(TlsFiles.AUTHORITY);
+        String own = Files.readString(file);
+        Path elsewhere = Files.createDirectory(dir.resolve("elsewhere"));
+        Certificates.create("other").save(elsewhere);
+        String other = Files.readString(elsewhere.resolve(TlsFiles.AUTHORITY));
+
+        Files.writeString(file, other + own);
+        echo(server, HOST, node(Certificates.load(dir), "n2", HOST));
+        assertThat(dir.resolve("n2").resolve(TlsFiles.AUTHORITY)).hasContent(own);
+
+        Files.writeString(file, other);
+        assertThatThrownBy(() -> Certificates.load(dir)).hasMessageContaining("no certificate for the ca.key");
+    }
+
+    @Test
     void peersMustBeSignedByTheClustersAuthority() throws IOException {
         Certificates.create("test").issue(dir.resolve("stranger"), "n2", List.of(HOST));
         copy("ca.pem", "stranger/ca.pem");
