@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.Administration.Decision;
@@ -13,6 +14,12 @@ final class Auditing {
     private static final Duration KEPT_AT_LEAST = Duration.ofDays(2);
     /** The rest of the log is for what can follow from these: two orders for each added node, and one for each token. */
     static final int MOST_RECENT_ENTRIES = 3000;
+
+    /** A restore is one entry of the controller's log. */
+    private static final int MOST_BACKED_UP_BYTES = 2 << 20;
+
+    /** An entry may hold the whole settings. The orders that are never refused have short ones, and the other half. */
+    private static final int MOST_RECENT_BYTES = MOST_BACKED_UP_BYTES / 2;
 
     private Auditing() {}
 
@@ -34,18 +41,27 @@ final class Auditing {
     /** For an order that can be repeated without end, and so could push earlier ones out of the log. */
     static Decision rationed(Administration admin, Decision decision) {
         Instant since = Instant.ofEpochMilli(admin.nowMillis()).minus(KEPT_AT_LEAST);
-        long recent = admin.state().audit().stream()
+        List<AuditEntry> recent = admin.state().audit().stream()
                 .filter(entry -> entry.time().isAfter(since))
-                .count();
+                .toList();
         if (decision.action() != null
                 && decision.next().version() != admin.state().version()
-                && recent >= MOST_RECENT_ENTRIES) {
+                && (recent.size() >= MOST_RECENT_ENTRIES || Json.write(recent).length >= MOST_RECENT_BYTES)) {
             throw new Refusal(
                     409,
-                    "There were " + recent
-                            + " changes in two days, and more would push them out of the audit log. See who"
+                    "There were " + recent.size()
+                            + " changes in two days, and more would push them out of the audit log or its backup. See who"
                             + " made them with `hushcount admin audit`. Revoking, draining and the ways out still work.");
         }
         return decision;
+    }
+
+    /** The newest entries, as far as a backup has room. */
+    static List<AuditEntry> forBackup(List<AuditEntry> entries) {
+        int first = entries.size();
+        for (long bytes = 0; first > 0 && bytes < MOST_BACKED_UP_BYTES; ) {
+            bytes += Json.write(entries.get(--first)).length;
+        }
+        return entries.subList(first, entries.size());
     }
 }

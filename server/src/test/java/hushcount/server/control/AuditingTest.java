@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import java.util.Collections;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +53,22 @@ class AuditingTest {
         assertThat(decide(new AdminRequest.RevokeToken("thief"), Duration.ZERO).action())
                 .isEqualTo("revoke-token thief");
         assertThat(decide(another, Duration.ofDays(2)).action()).startsWith("create-token more");
+    }
+
+    @Test
+    void aFloodOfLongEntriesIsStoppedWhileABackupStillHasEveryOneAndAllThatMayFollow() {
+        AdminRequest another = new AdminRequest.CreateToken(Token.of("more", Role.ANALYST, "more"));
+        while (catchThrowable(() -> decide(another, Duration.ZERO)) == null) {
+            note(20, "apply-config " + "x".repeat(5000));
+        }
+        note(5000, "revoke-token " + "x".repeat(64));
+        assertThat(Auditing.forBackup(cluster.state.audit()).size())
+                .isEqualTo(cluster.state.audit().size());
+    }
+
+    private void note(int times, String action) {
+        cluster.state = cluster.state.withAudit(
+                Collections.nCopies(times, new AuditEntry(PaperCluster.START, "t".repeat(64), action)));
     }
 
     private Decision decide(AdminRequest request, Duration later) {
