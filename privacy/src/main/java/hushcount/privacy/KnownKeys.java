@@ -28,6 +28,9 @@ public final class KnownKeys {
     /** For the listed rows of the main key and all rollups together: a full set of two fields and 100 characters. */
     static final long MOST_ROW_BYTES = (long) MOST_IN_SET * heapBytesOfRow(2, 100);
 
+    /** The rows, and the two lists of a catalogue's items that {@link #choose} takes. */
+    public static final long MOST_HEAP_BYTES = MOST_ROW_BYTES + 2 * (48L * MOST_IN_SET + 2L * MOST_CHARACTERS_IN_SET);
+
     /** In standard deviations of the noise, for keys that may stay small. Any lower, and too many of their rows are wrong. */
     private static final double HIGHEST_THRESHOLD = 10;
 

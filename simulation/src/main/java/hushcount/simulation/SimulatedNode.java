@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.view.HeapLender;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.privacy.Salts;
@@ -256,6 +257,7 @@ final class SimulatedNode {
                     misled ? new WrongSecret(peers, config.genesis().settings().cellSize() != null) : peers,
                     peers::know,
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
+                    HeapLender.UNLIMITED,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));

@@ -47,7 +47,7 @@ final class ControllerLeader {
             ClusterClock clock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            SharedFiles files) {}
+            KnownKeysDrafter drafter) {}
 
     private final Environment env;
     private final Office office;
@@ -71,8 +71,7 @@ final class ControllerLeader {
         expiry = new ExpiryGuard(office.clock(), steadyMillis());
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
-        knownKeys = new KnownKeysPlanner(
-                env, new KeyHasher(office.founding().genesis().countKey()), office.counters(), office.files());
+        knownKeys = new KnownKeysPlanner(env, office.drafter());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);

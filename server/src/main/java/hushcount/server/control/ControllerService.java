@@ -63,7 +63,7 @@ public final class ControllerService implements AutoCloseable {
     private final ClusterClock clock;
     private final SurvivorCheck survivorCheck;
     private final CounterReader counters;
-    private final SharedFiles files;
+    private final KnownKeysDrafter drafter;
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
@@ -89,12 +89,12 @@ public final class ControllerService implements AutoCloseable {
             ClusterClock wallClock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            SharedFiles files) {
+            KnownKeysDrafter drafter) {
         this.env = env;
         warnAtNanos = env.nanoTime() + FIRST_WARNING.toNanos();
         this.survivorCheck = survivorCheck;
         this.counters = counters;
-        this.files = files;
+        this.drafter = drafter;
         this.founding = founding;
         this.peers = peers;
         this.raft = raft;
@@ -331,7 +331,7 @@ public final class ControllerService implements AutoCloseable {
             current = new ControllerLeader(
                     env,
                     new ControllerLeader.Office(
-                            founding, peers, local, machine, board, clock, survivorCheck, counters, files),
+                            founding, peers, local, machine, board, clock, survivorCheck, counters, drafter),
                     rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);

@@ -33,14 +33,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the next plan's {@link KnownKeys} to a shared file. They come from the day before's release of 22:55, read as an
- * analyst would, and from the catalogue. One for each term, on its thread. It never blocks.
+ * Decides when the next plan's {@link KnownKeys} are drafted, and how long the plan waits for them. One for each term, on its thread. It never blocks.
  */
 final class KnownKeysPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
-
-    /** A release date is a local one, and most releases have had their rise a few days after it. */
-    private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
 
     /** @param file null if the day has no known keys */
     record Choice(@Nullable String file, @Nullable PreferredKeys preferred) {
@@ -54,20 +50,14 @@ final class KnownKeysPlanner {
             boolean prefers,
             @Nullable StoredCatalogue catalogue) {}
 
-    private final Environment env;
-    private final KeyHasher hasher;
-    private final CounterReader counters;
-    private final SharedFiles files;
+    private final KnownKeysDrafter drafter;
     private final PlanPatience patience;
     private @Nullable Order order;
     private @Nullable CompletableFuture<Choice> draft;
 
-    KnownKeysPlanner(Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files) {
-        this.env = env;
+    KnownKeysPlanner(Environment env, KnownKeysDrafter drafter) {
         patience = new PlanPatience(env);
-        this.hasher = hasher;
-        this.counters = counters;
-        this.files = files;
+        this.drafter = drafter;
     }
 
     /** For the first day that has no plan; empty while it is worth asking again. */
@@ -75,7 +65,12 @@ final class KnownKeysPlanner {
         Parameters parameters = state.policy().settings().privacy();
         int day = Calendar.firstUnfrozenDay(state);
         patience.noteUnplanned(day, nowMillis);
-        return KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
+        Optional<Choice> choice =
+                KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
+        if (choice.isPresent()) {
+            stopDraft();
+        }
+        return choice;
     }
 
     private Optional<Choice> choose(ControllerState state, Parameters parameters, int day, long nowMillis) {
@@ -89,6 +84,7 @@ final class KnownKeysPlanner {
         Order wanted = new Order(day, parameters.keys(), parameters.caps().prefersKnownKeys(), catalogue);
         if (patience.await(state, day - 1) || !wanted.equals(order)) {
             order = wanted;
+            stopDraft();
             draft = null;
         }
         if (draft != null && draft.state() == Future.State.SUCCESS) {
@@ -100,16 +96,21 @@ final class KnownKeysPlanner {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),
-                    draft != null && draft.isCompletedExceptionally()
+                    draft != null && draft.state() == Future.State.FAILED
                             ? draft.exceptionNow().toString()
                             : "the day before's release did not come in time");
             return Optional.of(Choice.NONE);
         }
         if (!coming && (draft == null || (!underWay && patience.takeTry()))) {
-            draft = CompletableFuture.supplyAsync(
-                    () -> write(state.view(), parameters, day, standing, minute), env::spawn);
+            draft = drafter.draft(state.view(), parameters, day, standing);
         }
         return Optional.empty();
+    }
+
+    private void stopDraft() {
+        if (draft != null) {
+            draft.cancel(false);
+        }
     }
 
     /** A day with neither events nor known keys lists nothing, so a clock that jumps need not wait for its releases. */
@@ -119,69 +120,5 @@ final class KnownKeysPlanner {
                 .map(Day::plan)
                 .filter(plan -> !patience.wasSkipped(day) || plan.knownKeys() != null)
                 .isPresent();
-    }
-
-    private Choice write(View view, Parameters parameters, int day, View.Standing before, int minute) {
-        Catalogue catalogue = Catalogue.of(view, files)
-                .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
-        boolean fits = parameters.fields().contains(catalogue.field());
-        KnownKeys known = new KnownKeys(
-                parameters, fits ? catalogue.field() : parameters.fields().getFirst());
-        if (before instanceof View.Published published) {
-            IntStream.range(0, published.day().plan().calibration().floors().size())
-                    .forEach(keyIndex -> readListed(view, published, minute, keyIndex, known));
-        }
-        List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
-                .filter(_ -> fits)
-                .flatMap(ahead -> catalogue.itemsWith(Map.of(
-                        Catalogue.RELEASED,
-                        LocalDate.ofEpochDay((long) day + ahead).toString()))));
-        List<String> all = fits
-                        && catalogue.rows() <= KnownKeys.MOST_IN_SET
-                        && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
-                ? catalogue.items().toList()
-                : List.of();
-        try {
-            return share(view, known, releases, all);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static List<String> firstThatFit(Stream<String> items) {
-        long[] characters = {0};
-        return items.takeWhile(item -> (characters[0] += item.length()) <= KnownKeys.MOST_CHARACTERS_IN_SET)
-                .limit(KnownKeys.MOST_IN_SET)
-                .toList();
-    }
-
-    private void readListed(View view, View.Published day, int minute, int keyIndex, KnownKeys known) {
-        Page page = null;
-        do {
-            byte[] after = page == null ? new byte[0] : page.next();
-            page = counters.listed(view.topology(), day, minute, KeyFilter.all(keyIndex), after)
-                    .join();
-            page.rows().forEach(row -> known.addListed(day.day().plan().calibration(), row.key(), row.count()));
-        } while (!page.last());
-    }
-
-    private Choice share(View view, KnownKeys known, List<String> releases, List<String> all) throws IOException {
-        Path path = files.draft();
-        try {
-            try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
-                known.choose(releases, all, (key, deviations) -> file.add(hasher.hash(key), key, deviations));
-                if (file.isEmpty()) {
-                    return Choice.NONE;
-                }
-            }
-            String id = files.add(path);
-            Quorum.of(
-                            view.topology().roster().controller().members(),
-                            node -> files.copyTo(node, id, SharedFiles.Need.RELEASES))
-                    .join();
-            return new Choice(id, known.preferred(releases));
-        } finally {
-            Files.deleteIfExists(path);
-        }
     }
 }

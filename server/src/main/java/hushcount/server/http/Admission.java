@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.view.HeapLender;
 import hushcount.server.admin.Refusal;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,6 +15,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class Admission {
     private static final Duration FOR_MEMORY = Duration.ofSeconds(3);
+    /** So that no slow reader decides whether the node's own work is done. */
+    private static final Duration FOR_OVERDRAFT = Duration.ofSeconds(10);
+
     private static final int KEPT_DIVISOR = 4;
     private static final int SHARE_DIVISOR = 16;
 
@@ -24,7 +28,7 @@ final class Admission {
     private final Map<String, Share> byToken = new HashMap<>();
     private int requests;
     private long usedBytes;
-    private boolean overdrawn;
+    private int overdrafts;
 
     private static final class Share {
         int requests;
@@ -52,6 +56,26 @@ final class Admission {
         share.requests++;
         byToken.put(token, share);
         return new Ticket(token, share);
+    }
+
+    /** A loan that the budget cannot hold is the one that goes beyond it, ahead of any request that is not there yet. */
+    synchronized HeapLender.Loan lend(long bytes) throws InterruptedException {
+        Ticket loan = new Ticket("", new Share());
+        if (usedBytes + bytes <= budgetBytes) {
+            loan.charge(bytes);
+            return loan::release;
+        }
+        loan.overdraw();
+        long deadline = System.nanoTime() + FOR_OVERDRAFT.toNanos();
+        try {
+            while (overdrafts > 1 && deadline - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            loan.release();
+            throw e;
+        }
+        return loan::release;
     }
 
     private static boolean fits(long ofAll, long ofToken, long limit, long leastShare) {
@@ -104,14 +128,18 @@ final class Admission {
                 charge(bytes);
                 return true;
             }
-            beyondBudget = !overdrawn;
-            overdrawn = true;
-            if (beyondBudget) {
-                // Otherwise one request that grew in steps would hold the whole budget too.
-                charge(-budgetedBytes);
-                Admission.this.notifyAll();
+            if (overdrafts == 0) {
+                overdraw();
             }
             return beyondBudget;
+        }
+
+        private void overdraw() {
+            beyondBudget = true;
+            overdrafts++;
+            // Otherwise one request that grew in steps would hold the whole budget too.
+            charge(-budgetedBytes);
+            Admission.this.notifyAll();
         }
 
         private void charge(long bytes) {
@@ -123,7 +151,7 @@ final class Admission {
         void release() {
             synchronized (Admission.this) {
                 charge(-budgetedBytes);
-                overdrawn &= !beyondBudget;
+                overdrafts -= beyondBudget ? 1 : 0;
                 heldBytes = 0;
                 patienceNanos = FOR_MEMORY.toNanos();
                 beyondBudget = false;

@@ -67,6 +67,7 @@ public final class HttpApi implements AutoCloseable {
             CatalogueStore catalogue,
             LongFunction<CompletableFuture<Void>> awaitTime,
             NodeHealth health,
+            Lanes lanes,
             PrometheusRegistry registry)
             throws IOException {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
@@ -94,6 +95,7 @@ public final class HttpApi implements AutoCloseable {
         Router router = new Router(
                 routes,
                 connections,
+                lanes,
                 new Tokens(views, releases, controller, health),
                 config.genesis().onTestClock(),
                 registry);

@@ -46,7 +46,7 @@ final class Router extends Handler.Abstract {
     private final WaitingConnections connections;
     private final Tokens tokens;
     private final boolean testCluster;
-    private final Map<RequestClass, Admission> admissions = new EnumMap<>(RequestClass.class);
+    private final Lanes lanes;
     private final Semaphore turns =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
     private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
@@ -55,6 +55,7 @@ final class Router extends Handler.Abstract {
     Router(
             List<Route> routes,
             WaitingConnections connections,
+            Lanes lanes,
             Tokens tokens,
             boolean testCluster,
             PrometheusRegistry registry) {
@@ -62,9 +63,7 @@ final class Router extends Handler.Abstract {
         this.connections = connections;
         this.tokens = tokens;
         this.testCluster = testCluster;
-        for (RequestClass lane : RequestClass.values()) {
-            admissions.put(lane, lane.newAdmission());
-        }
+        this.lanes = lanes;
         seconds = Histogram.builder()
                 .name("hushcount_http_request_seconds")
                 .help("Time to answer HTTP requests")
@@ -141,7 +140,7 @@ final class Router extends Handler.Abstract {
         }
         Connection connection = request.getConnectionMetaData().getConnection();
         try (Admission.Ticket ticket =
-                Objects.requireNonNull(admissions.get(lane)).enter(token.name())) {
+                lanes.of(lane).enter(token.name())) {
             connections.noteAdmitted(connection);
             if (lane == RequestClass.READ) {
                 TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());

@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.server.http.Lanes;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.http.HttpApi;
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
         SSLContext tls = certificates.context();
         PrometheusRegistry metrics = new PrometheusRegistry();
         PeerNetwork peers = running.keep(new PeerNetwork(self.id(), new InetSocketAddress(host, self.peerPort()), tls));
+        Lanes lanes = new Lanes();
         Services services = running.keep(new Services(
                 Environment.SYSTEM,
                 directory,
@@ -67,6 +69,7 @@ public final class Node implements AutoCloseable {
                 peers,
                 peers::know,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
+                lanes,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));
@@ -84,6 +87,7 @@ public final class Node implements AutoCloseable {
                 services.catalogue,
                 services.ledger::awaitTime,
                 new SelfCheck(services, peers),
+                lanes,
                 metrics));
         services.join(
                 () -> Stream.concat(peers.incompatibleCallers().stream(), producers.incompatibleCallers().stream())

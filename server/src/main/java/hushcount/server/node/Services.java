@@ -1,5 +1,8 @@
 package hushcount.server.node;
 
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.control.KnownKeysDrafter;
+import hushcount.server.view.HeapLender;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.catalogue.SharedFiles;
@@ -82,6 +85,7 @@ public final class Services implements AutoCloseable {
             Peers peers,
             BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook,
             Raft replicas,
+            HeapLender heap,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -128,7 +132,7 @@ public final class Services implements AutoCloseable {
                     wallClock,
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
-                    files));
+                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap)));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,

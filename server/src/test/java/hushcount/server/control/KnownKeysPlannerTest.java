@@ -1,5 +1,12 @@
 package hushcount.server.control;
 
+import hushcount.privacy.KeyCodec;
+import hushcount.server.counter.query.Row;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import hushcount.server.view.StoredCatalogue;
+import hushcount.server.counter.query.Page;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -27,18 +34,28 @@ class KnownKeysPlannerTest {
     private final List<Runnable> drafts = new ArrayList<>();
     private long nanos;
 
-    private final KnownKeysPlanner planner = new KnownKeysPlanner(
-            (Environment) Proxy.newProxyInstance(
-                    getClass().getClassLoader(),
-                    new Class<?>[] {Environment.class},
-                    (_, method, arguments) ->
-                            method.getName().equals("spawn") ? drafts.add((Runnable) arguments[0]) : (Object) nanos),
+    private final List<String> steps = new ArrayList<>();
+    private Supplier<CompletableFuture<Page>> pages = () -> CompletableFuture.failedFuture(new IOException("down"));
+
+    private final Environment env = (Environment) Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Environment.class},
+            (_, method, arguments) ->
+                    method.getName().equals("spawn") ? drafts.add((Runnable) arguments[0]) : (Object) nanos);
+    private final KnownKeysDrafter drafter = new KnownKeysDrafter(
+            env,
             null,
             (CounterReader) Proxy.newProxyInstance(
-                    getClass().getClassLoader(),
-                    new Class<?>[] {CounterReader.class},
-                    (_, _, _) -> CompletableFuture.failedFuture(new IOException("down"))),
-            null);
+                    getClass().getClassLoader(), new Class<?>[] {CounterReader.class}, (_, _, _) -> {
+                        steps.add("read");
+                        return pages.get();
+                    }),
+            null,
+            _ -> {
+                steps.add("borrow");
+                return () -> steps.add("give back");
+            });
+    private KnownKeysPlanner planner = new KnownKeysPlanner(env, drafter);
 
     private void publishThrough(int minute) {
         while (cluster.state.progress().nextMinute() <= minute) {
@@ -91,5 +108,34 @@ class KnownKeysPlannerTest {
         assertThat(afterSeconds(600, DUE + 10)).isEmpty();
         assertThat(afterSeconds(2400, DUE + 50)).isEqualTo(NONE);
         assertThat(drafts).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDraftThatIsOutdatedStopsAndGivesItsHeapBackBeforeTheNextBegins(boolean byNewTerm) {
+        publishThrough(MIDNIGHT + Activity.MINUTE);
+        assertThat(afterSeconds(0, DUE)).isEmpty();
+        pages = () -> {
+            pages = () -> CompletableFuture.failedFuture(new IOException("read on"));
+            if (byNewTerm) {
+                planner = new KnownKeysPlanner(env, drafter);
+            } else {
+                cluster.commit(cluster.state.with(
+                        cluster.state.schedule().with(new StoredCatalogue("new", PaperCluster.START))));
+            }
+            assertThat(afterSeconds(1, DUE)).isEmpty();
+            steps.add(drafts.size() + " begun");
+            return CompletableFuture.completedFuture(new Page(List.of(new Row(KeyCodec.encode(0, List.of("t", "US")), 9, 0)), false));
+        };
+        drafts.getFirst().run();
+        assertThat(steps).containsExactly("borrow", "read", "1 begun", "give back");
+        assertThat(drafts).hasSize(2);
+    }
+
+    @Test
+    void aDraftThatThePlanHasGoneOnWithoutTakesNothing() {
+        aSlowDraftMayTakeUntilShortlyBeforeMidnight();
+        drafts.getFirst().run();
+        assertThat(steps).isEmpty();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.view.HeapLender;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,13 +63,47 @@ class AdmissionTest {
             second.reserve(1);
             return true;
         });
-        Thread waiter = Thread.ofPlatform().start(growth);
-        while (waiter.isAlive() && waiter.getState() != Thread.State.TIMED_WAITING) {
-            Thread.onSpinWait();
-        }
+        startAndLetWait(growth);
         assertThat(growth).isNotDone();
         first.close();
         assertThat(growth.get()).isTrue();
         assertThatThrownBy(() -> second.reserve(200)).hasMessageContaining("too large");
+    }
+
+    @Test
+    void aLargeLoanFollowsTheRequestThatIsBeyondTheBudgetAndComesBeforeTheNext() throws Exception {
+        Admission admission = new Admission(3, 100, 300);
+        Admission.Ticket first = admission.enter("a");
+        first.reserve(200);
+        FutureTask<Boolean> next = new FutureTask<>(() -> {
+            admission.enter("a").reserve(200);
+            return true;
+        });
+        FutureTask<HeapLender.Loan> loan = new FutureTask<>(() -> admission.lend(200));
+        startAndLetWait(loan);
+        assertThat(loan).isNotDone();
+        first.close();
+        try (HeapLender.Loan _ = loan.get()) {
+            admission.enter("a").reserve(100);
+            startAndLetWait(next);
+            assertThat(next).isNotDone();
+        }
+        assertThat(next.get()).isTrue();
+    }
+
+    @Test
+    void aLoanThatFitsTheBudgetLeavesRoomForALargeRequest() throws Exception {
+        Admission admission = new Admission(2, 100, 300);
+        try (HeapLender.Loan _ = admission.lend(100)) {
+            assertThatCode(() -> admission.enter("a").reserve(300)).doesNotThrowAnyException();
+        }
+        assertThatCode(() -> admission.enter("a").reserve(100)).doesNotThrowAnyException();
+    }
+
+    private static void startAndLetWait(Runnable task) {
+        Thread waiter = Thread.ofPlatform().start(task);
+        while (waiter.isAlive() && waiter.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
     }
 }

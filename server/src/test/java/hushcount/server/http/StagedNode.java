@@ -148,6 +148,7 @@ final class StagedNode implements AutoCloseable {
                 catalogue,
                 millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
                 new StagedHealth(),
+                new Lanes(),
                 registry);
         url = (plain ? "http" : "https") + "://127.0.0.1:" + address.port();
         client = HttpClient.newBuilder()

@@ -1,0 +1,26 @@
+package hushcount.server.http;
+
+import hushcount.server.view.HeapLender;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** A node's shares for each class of request. What it lends comes from the reads', so that ingest goes on. */
+public final class Lanes implements HeapLender {
+    private final Map<RequestClass, Admission> admissions = new EnumMap<>(RequestClass.class);
+
+    public Lanes() {
+        for (RequestClass lane : RequestClass.values()) {
+            admissions.put(lane, lane.newAdmission());
+        }
+    }
+
+    Admission of(RequestClass lane) {
+        return Objects.requireNonNull(admissions.get(lane));
+    }
+
+    @Override
+    public Loan lend(long bytes) throws InterruptedException {
+        return of(RequestClass.READ).lend(bytes);
+    }
+}

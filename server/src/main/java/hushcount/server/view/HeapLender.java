@@ -1,0 +1,15 @@
+package hushcount.server.view;
+
+/** Gives a node's own large work heap that requests would otherwise count on. */
+public interface HeapLender {
+    /** For a node that serves no requests. */
+    HeapLender UNLIMITED = _ -> () -> {};
+
+    interface Loan extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** May wait some seconds, and never refuses. */
+    Loan lend(long bytes) throws InterruptedException;
+}
