@@ -17,7 +17,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 
 ## Backups and the operator's tools
 - After `abandon-day --no-backup`, `latest` and `/v1/privacy/budget` without `to` give 404. After a total loss the budget was once the plain sum, which is a bound but a loose one.
-- `replace` with the same host and no port probably takes another port, and does not print it. After `give-up`, a backup into a folder that lacks the lost day probably fails on every run.
+- After `give-up`, a backup into a folder that lacks the lost day probably fails on every run.
 - One new node once took 80 s to join.
 - A 2.0.0 day with a longer end and a damaged shard, beside a shorter sound one in `checked`, may not restore. Days that a lost cluster had erased before its retention was lifted may stay in doubt.
 - Not run: the systemd unit, the alerts under Prometheus, `tls/http.pem`, `give-up` and zones.
@@ -25,7 +25,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 ## Clients and reads
 - Connectors with different `--where` in the default group; a registry's passing 401.
 - `--until-end` when the topic is made again at the last commit. A number in a Protobuf `Struct` as an id may read `12345.0`. A change of 64 fields to 64 others.
-- Tops of 10,000 long keys reserve after they are fetched. Drafts of known keys from two terms may run at once.
+- Tops of 10,000 long keys reserve after they are fetched.
 - Shown twice: a connector that was paused while its topic was made again, with exactly as many records as it had read, did not read them in 15 s. Its next run did.
 - A sum of an artist in all regions and her track in one adds both as given ([A45](bugs/A45.md)).
 

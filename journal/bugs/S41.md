@@ -6,7 +6,7 @@
 
 **Cause.** The limit counted entries and the backup counted bytes. An `apply-config` entry holds the whole settings.
 
-**Fix.** The limit counts bytes too: 1 MiB in two days, which leaves half of the backup's room to the orders that are never refused. `Auditing` has both figures.
+**Fix.** The limit counts bytes too: 640 KiB in two days, which leaves the rest of the backup's 2 MiB to the orders that are never refused. `Auditing` has both figures.
 
 **Cost.** A flood of long entries is stopped sooner. A folder of backups still has only the newest 2 MiB.
 

@@ -77,6 +77,13 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
                 .forEach(name -> System.out.printf(
                         "The backup's token %s works as %s, since its name was taken.%n",
                         name.getKey(), name.getValue()));
+        merged.stream()
+                .flatMap(part -> part.answer().returnedNodes().stream())
+                .distinct()
+                .forEach(node -> System.out.printf(
+                        "%s had been removed, and its certificate works again. Unless 'hushcount status' shows it"
+                                + " draining, run 'hushcount admin replace %s HOST'.%n",
+                        node, node));
         System.out.println("Repeat any later change that 'hushcount admin audit' does not show.");
         if (merged.getLast().answer().halted()) {
             System.out.println("Releases are withheld. 'hushcount status' says why, and what to do.");

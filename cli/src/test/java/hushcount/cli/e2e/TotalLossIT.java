@@ -184,6 +184,30 @@ class TotalLossIT {
     }
 
     @Test
+    void aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain() throws IOException {
+        Path backups = work.resolve("backups");
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
+            drill.join("replace", "n3");
+            drill.playUntilSettled(3);
+            drill.run("admin", "backup", backups).ok();
+
+            drill.running().forEach(LocalNode::kill);
+            drill.restart(
+                    List.of(drill.node("n1"), drill.node("n2"), drill.node("n3")), TotalLossIT::makeUnusedAtRestart);
+            drill.awaitWithheld("an earlier cluster");
+            assertThat(drill.run("admin", "restore", backups).ok()).contains("admin replace n3");
+            drill.run("admin", "begin").ok();
+            drill.run("admin", "give-up-days").ok();
+            drill.setClock(RESTART);
+            drill.playUntil("n3 is named", status -> status.nodes().getLast().state().equals("revoked"));
+
+            drill.join("replace", "n3");
+            assertThat(drill.playUntilSettled(3).problems()).noneMatch(problem -> problem.contains("replace"));
+            assertThat(drill.api(Role.OPERATOR).removedNodes()).containsExactlyInAnyOrder("n3", "n4");
+        }
+    }
+
+    @Test
     void aRestoreThatEndsAfterMidnightDoesNotCostTheNewDay() throws IOException {
         Path backups = work.resolve("backups");
         try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {

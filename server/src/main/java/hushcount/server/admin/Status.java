@@ -95,7 +95,7 @@ public record Status(
             String remedy,
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean halted) {}
 
-    /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining, gone (also with a failed disk) or unknown (it has had no time to report). Only a node that reports has a version. */
+    /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining, revoked (a restored backup has it as removed), gone (also with a failed disk) or unknown (it has had no time to report). Only a node that reports has a version. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record NodeStatus(
             String id,

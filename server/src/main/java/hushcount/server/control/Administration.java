@@ -118,7 +118,8 @@ record Administration(
                         backup.taken(),
                         next.policy().revokedTokens().contains(order.caller()),
                         next.progress().halted(),
-                        backup.renamedIn(next)));
+                        backup.renamedIn(next),
+ backup.returnedIn(next)));
     }
 
     private Decision setClock(Instant now) {
@@ -190,7 +191,7 @@ record Administration(
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
         return new Decision(
-                state.with(old.withDraining(plus(old.draining(), node))), "drain " + node, Map.of("draining", node));
+                state.with(old.withMoreDraining(List.of(node))), "drain " + node, Map.of("draining", node));
     }
 
     private Decision giveUp(String node) {

@@ -18,8 +18,8 @@ final class Auditing {
     /** A restore is one entry of the controller's log. */
     private static final int MOST_BACKED_UP_BYTES = 2 << 20;
 
-    /** An entry may hold the whole settings. The orders that are never refused have short ones, and the other half. */
-    private static final int MOST_RECENT_BYTES = MOST_BACKED_UP_BYTES / 2;
+    /** An entry may hold the whole settings. The rest of a backup is for what can follow: 7,000 entries of 200 bytes. */
+    private static final int MOST_RECENT_BYTES = 640 << 10;
 
     private Auditing() {}
 

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.view.Roster;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param originMinute where the ledgers' history began
  * @param nodes the members; none in stored format 2
+ * @param leavingNodes the members that were draining or revoked; none in stored format 2
  * @param secretHashes by day, to tell whether a day's plan is still the same
  */
 record ControllerBackup(
@@ -39,16 +41,15 @@ record ControllerBackup(
         List<Token> tokens,
         List<Token> revokedTokens,
         List<String> nodes,
+        List<String> leavingNodes,
         List<String> removedNodes,
         List<AuditEntry> audit,
         List<Spending> spending,
         List<Integer> unrecordedDays,
         Map<Integer, String> secretHashes) {
-    /** A restore is one entry of the controller's log. */
-    private static final int MOST_AUDIT_BYTES = 2 << 20;
-
     ControllerBackup {
         nodes = Objects.requireNonNullElse(nodes, List.of());
+        leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
     }
 
     /** @param genesis what a cluster which is created again begins with */
@@ -69,8 +70,9 @@ record ControllerBackup(
                 tokens,
                 policy.revokedTokens(),
                 state.topology().roster().nodes().stream().map(NodeAddress::id).toList(),
+                Stream.concat(policy.draining().stream(), policy.revokedMembers().stream()).toList(),
                 policy.removed(),
-                newestThatFit(state.audit()),
+                Auditing.forBackup(state.audit()),
                 state.schedule().spent().entries(),
                 state.schedule().unrecordedDays(),
                 state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)));
@@ -83,7 +85,7 @@ record ControllerBackup(
      */
     ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
         ControllerState next = state.withAudit(state.unaudited(audit));
-        Policy policy = mergedPolicy(state);
+        Policy policy = withReturnedNodesRevoked(mergedPolicy(state), state.topology().roster());
         if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
             next = next.with(policy);
         }
@@ -128,7 +130,6 @@ record ControllerBackup(
 
     private Policy mergedPolicy(ControllerState state) {
         Policy old = state.policy();
-        // A first node that was removed is a member again once the cluster is created anew.
         Stream<String> stillGone = Stream.concat(removedNodes.stream(), lostNodes(state.progress()))
                 .filter(node -> state.topology().roster().node(node).isEmpty());
         Policy merged = old.withRevoked(revokedTokens)
@@ -136,6 +137,31 @@ record ControllerBackup(
                         .distinct()
                         .toList());
         return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
+    }
+
+    /**
+     * A removed node is a member again after a rollback, or if the cluster is created anew with it. The cluster runs on it, so it
+     * cannot be refused at once. It is drained if as many nodes stay as the backup had, and else waits to be replaced.
+     */
+    private Policy withReturnedNodesRevoked(Policy policy, Roster roster) {
+        List<String> returned = roster.nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> removedNodes.contains(node) || leavingNodes.contains(node))
+                .filter(node -> !policy.draining().contains(node)
+                        && !policy.revokedMembers().contains(node))
+                .toList();
+        int staying = roster.nodes().size()
+                - policy.draining().size()
+                - policy.revokedMembers().size()
+                - returned.size();
+        boolean canLeave = !nodes.isEmpty() && staying >= Math.max(Placements.COPIES, nodes.size() - leavingNodes.size());
+        return canLeave ? policy.withMoreDraining(returned) : policy.withMoreRevokedMembers(returned);
+    }
+
+    /** The members that the backup has as removed. */
+    List<String> returnedIn(ControllerState state) {
+        return Stream.concat(state.policy().revokedMembers().stream(), state.policy().draining().stream().filter(node -> removedNodes.contains(node) && !state.isGivenUp(node)))
+                .toList();
     }
 
     /** Members that a rollback has only forgotten may still run, with the last copies, and can be added again. */
@@ -185,13 +211,5 @@ record ControllerBackup(
 
     private static String secretHash(Day day) {
         return Token.hash(day.plan().secret().hex());
-    }
-
-    private static List<AuditEntry> newestThatFit(List<AuditEntry> entries) {
-        int first = entries.size();
-        for (long bytes = 0; first > 0 && bytes < MOST_AUDIT_BYTES; ) {
-            bytes += Json.write(entries.get(--first)).length;
-        }
-        return entries.subList(first, entries.size());
     }
 }

@@ -189,6 +189,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         LoadReserves reserves = new LoadReserves(state.topology().ledgers(), nodeReports);
         return Stream.of(
                         incompatibleCallers(),
+                        revokedMembers(),
                         lostDays(),
                         daysInDoubt(),
                         unknownDays(),
@@ -207,6 +208,12 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .flatMap(report -> report.incompatibleCallers().stream())
                 .distinct()
                 .map(Status::refusalOf);
+    }
+
+    private Stream<String> revokedMembers() {
+        return state.policy().revokedMembers().stream()
+                .map(node -> node + " had been removed, and its certificate works until it has left again; run `hushcount admin replace "
+                        + node + " HOST`");
     }
 
     private Stream<String> daysInDoubt() {
@@ -349,6 +356,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         if (state.policy().draining().contains(node)) {
             return "draining";
+        }
+        if (state.policy().revokedMembers().contains(node)) {
+            return "revoked";
         }
         if (heard.get().memory().full()) {
             return "full";

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param settings for the days that are not frozen yet
  * @param settingsChanged rises with each change; the epoch for the first settings, and for those of stored format 1
  * @param draining nodes that are to be emptied and then forgotten
+ * @param revokedMembers nodes that a backup has as removed or leaving, and that the cluster still needs; none is draining
  * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
  * @param revokedTokens the latest, so that no backup brings them back
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
@@ -26,6 +27,7 @@ record Policy(
         Instant settingsChanged,
         int nextLedgerId,
         List<String> draining,
+        List<String> revokedMembers,
         List<String> removed,
         List<Token> revokedTokens,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex,
@@ -35,21 +37,22 @@ record Policy(
 
     Policy {
         settingsChanged = Objects.requireNonNullElse(settingsChanged, Instant.EPOCH);
+        revokedMembers = Objects.requireNonNullElse(revokedMembers, List.<String>of()).stream().filter(node -> !draining.contains(node)).toList();
         revokedTokens = Objects.requireNonNullElse(revokedTokens, List.of());
     }
 
     static Policy first(Settings settings, int nextLedgerId) {
-        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), NEVER, 0);
+        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0);
     }
 
     Policy with(Settings changed, Instant time) {
         return new Policy(
-                changed, time, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+                changed, time, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withNextLedgerId(int id) {
         return new Policy(
-                settings, settingsChanged, id, draining, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+                settings, settingsChanged, id, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
     }
 
     Policy withDraining(List<String> nodes) {
@@ -57,7 +60,24 @@ record Policy(
                 settings,
                 settingsChanged,
                 nextLedgerId,
-                nodes,
+                nodes, revokedMembers,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes);
+    }
+
+    Policy withMoreDraining(List<String> nodes) {
+        return withDraining(Stream.concat(draining.stream(), nodes.stream()).toList());
+    }
+
+    Policy withMoreRevokedMembers(List<String> nodes) {
+        return new Policy(
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                Stream.concat(revokedMembers.stream(), nodes.stream()).toList(),
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
@@ -69,7 +89,7 @@ record Policy(
                 settings,
                 settingsChanged,
                 nextLedgerId,
-                draining,
+                draining, revokedMembers,
                 nodes,
                 revokedTokens,
                 doubtAnsweredIndex,
@@ -78,12 +98,12 @@ record Policy(
 
     Policy withDoubtAnsweredAt(long index) {
         return new Policy(
-                settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, index, expiryWaitMinutes);
+                settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, index, expiryWaitMinutes);
     }
 
     Policy withExpiryWait(int minutes) {
         return new Policy(
-                settings, settingsChanged, nextLedgerId, draining, removed, revokedTokens, doubtAnsweredIndex, minutes);
+                settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, minutes);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -110,7 +130,7 @@ record Policy(
                 settings,
                 settingsChanged,
                 nextLedgerId,
-                draining,
+                draining, revokedMembers,
                 removed,
                 tokens.toList(),
                 doubtAnsweredIndex,

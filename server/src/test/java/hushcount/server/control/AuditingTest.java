@@ -59,9 +59,9 @@ class AuditingTest {
     void aFloodOfLongEntriesIsStoppedWhileABackupStillHasEveryOneAndAllThatMayFollow() {
         AdminRequest another = new AdminRequest.CreateToken(Token.of("more", Role.ANALYST, "more"));
         while (catchThrowable(() -> decide(another, Duration.ZERO)) == null) {
-            note(20, "apply-config " + "x".repeat(5000));
+            note(1, "apply-config " + "x".repeat(5000));
         }
-        note(5000, "revoke-token " + "x".repeat(64));
+        note(7000, "revoke-token " + "x".repeat(64));
         assertThat(Auditing.forBackup(cluster.state.audit()).size())
                 .isEqualTo(cluster.state.audit().size());
     }

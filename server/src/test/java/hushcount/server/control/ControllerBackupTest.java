@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.admin.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -269,6 +270,53 @@ class ControllerBackupTest {
                 : first;
         restore(backup);
         assertThat(cluster.state.policy().removed()).isEqualTo(rolledBack ? List.of() : List.of("n4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacedFirstNodeStaysRevokedThroughEveryLossUntilItHasLeftAgain(boolean hadLeft) {
+        ControllerState first = cluster.state;
+        replaceFirstNode(3);
+        if (hadLeft) {
+            cluster.settle();
+        }
+        for (int loss = 0; loss < 2; loss++) {
+            ControllerBackup backup = backUp();
+            cluster.state = first;
+            restore(backup);
+            assertThat(backup.returnedIn(cluster.state)).containsExactly("n1");
+        }
+        cluster.settle();
+        assertThat(diagnosis().nodes()).map(Status.NodeStatus::state).containsExactly("revoked", "up", "up");
+        assertThat(diagnosis().problems()).anyMatch(problem -> problem.contains("admin replace n1"));
+
+        replaceFirstNode(4);
+        cluster.settle();
+        assertThat(cluster.state.policy().removed()).contains("n1");
+        assertThat(diagnosis().problems()).isEmpty();
+    }
+
+    @Test
+    void aRemovedNodeThatTheClusterCanDoWithoutIsDrainedByTheRestore() {
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.settle();
+        ControllerState ofFour = cluster.state;
+        cluster.order(new AdminRequest.Drain("n1"));
+        cluster.settle();
+        ControllerBackup backup = backUp();
+        cluster.state = ofFour;
+        restore(backup);
+        cluster.settle();
+        assertThat(cluster.state.policy().removed()).containsExactly("n1");
+    }
+
+    private void replaceFirstNode(int newcomer) {
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(newcomer, 0)));
+        cluster.order(new AdminRequest.Drain("n1"));
+    }
+
+    private Diagnosis diagnosis() {
+        return new Diagnosis(cluster.state, cluster.nodeReports);
     }
 
     @Test
