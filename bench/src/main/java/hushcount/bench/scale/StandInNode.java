@@ -88,6 +88,7 @@ final class StandInNode implements AutoCloseable {
                     MEMORY,
                     ROOM_BYTES,
                     List.of(),
+NodeReport.ControllerCopy.WORKING,
                     List.of(),
                     List.of());
         }
@@ -103,6 +104,7 @@ final class StandInNode implements AutoCloseable {
                 MEMORY,
                 ROOM_BYTES,
                 view.sharedFiles(),
+NodeReport.ControllerCopy.WORKING,
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))
                         .map(shard -> ledger(shard, view.progress().nextMinute(), over))

@@ -24,8 +24,19 @@ public record NodeReport(
         NodeMemory memory,
         long roomBytes,
         List<String> sharedFiles,
+        ControllerCopy controller,
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters) {
+    /**
+     * The copy of the controller.
+     *
+     * @param ready the node has one, which is past the restart gate and follows or leads
+     * @param trouble why it cannot work, in words for the operator
+     */
+    public record ControllerCopy(boolean ready, @Nullable String trouble) {
+        public static final ControllerCopy WORKING = new ControllerCopy(true, null);
+    }
+
     /**
      * A copy of a ledger shard.
      *
@@ -118,6 +129,7 @@ public record NodeReport(
                 memory,
                 roomBytes,
                 sharedFiles,
+                controller,
                 ledgers,
                 List.of());
     }

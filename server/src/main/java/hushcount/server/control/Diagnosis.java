@@ -333,6 +333,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     node
                             + ": if a peer failed, it would lack the memory to load the ledger copies that it only stores; add nodes");
         }
+        if (heard.get().controller().trouble() != null) {
+            problems.add(node + ", controller: " + heard.get().controller().trouble());
+        }
         for (LedgerCopy copy : heard.get().ledgers()) {
             if (copy.trouble() != null) {
                 problems.add(node + ", ledger " + copy.shard() + ": " + copy.trouble());
@@ -363,7 +366,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         if (heard.get().memory().full()) {
             return "full";
         }
-        return placedCopiesWork(node) && !new SharedFileCopies(state, nodeReports).lacksSome(node) ? "up" : "starting";
+        boolean controllerWorks = heard.get().controller().ready()
+                || !state.topology().roster().controller().heldBy(node);
+        return controllerWorks && placedCopiesWork(node) && !new SharedFileCopies(state, nodeReports).lacksSome(node) ? "up" : "starting";
     }
 
     /** A report may also list copies that have just moved away. */

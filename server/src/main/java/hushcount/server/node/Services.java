@@ -179,6 +179,7 @@ public final class Services implements AutoCloseable {
                 ledger.memory(),
                 ledger.roomBytes(),
                 soundSharedFiles(),
+                new NodeReport.ControllerCopy(controller.ready(), controller.trouble().orElse(null)),
                 ledger.report(),
                 counter.report());
     }

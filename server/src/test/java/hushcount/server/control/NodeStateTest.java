@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.admin.NodeReport.ControllerCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.Status.NodeStatus;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two nodes have swapped their copies, so each reports as many as it should have, but not the right ones. */
+/** A node is up only if each copy that it was given works. Two that have swapped theirs report as many, but not the right ones. */
 class NodeStateTest {
     private final PaperCluster cluster = new PaperCluster(4, 0);
     private Topology topology;
@@ -35,6 +36,19 @@ class NodeStateTest {
     void norDoesACounter() {
         assertBothStart(topology.withCounters(
                 topology.counters().stream().map(NodeStateTest::swapped).toList()));
+    }
+
+    @Test
+    void aCopyOfTheControllerMustWorkToo() {
+        List<String> members = topology.roster().controller().members();
+        topology.roster().nodes().stream()
+                .filter(node -> !members.contains(node.id()))
+                .forEach(node -> cluster.controllerCopies.put(node.id(), new ControllerCopy(false, null)));
+        cluster.controllerCopies.put(members.getFirst(), new ControllerCopy(false, "its log cannot be written"));
+        cluster.report((_, _) -> List.of());
+        assertThat(states()).containsExactlyInAnyOrder("starting", "up", "up", "up");
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .containsExactly(members.getFirst() + ", controller: its log cannot be written");
     }
 
     private void assertBothStart(Topology next) {

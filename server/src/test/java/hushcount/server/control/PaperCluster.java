@@ -57,6 +57,7 @@ final class PaperCluster {
     /** Those of the gated nodes whose deciding copies wait for memory. */
     final Set<String> putOff = new HashSet<>();
 
+    final Map<String, NodeReport.ControllerCopy> controllerCopies = new HashMap<>();
     final Set<String> failedDisks = new HashSet<>();
     final Set<String> fullDisks = new HashSet<>();
     /** For each node named, the last minute that its counters save. */
@@ -186,6 +187,7 @@ final class PaperCluster {
                         withoutSharedFiles.contains(node)
                                 ? List.of()
                                 : state.view().sharedFiles(),
+ controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))
                                 .map(shard -> ledger(node, shard))
