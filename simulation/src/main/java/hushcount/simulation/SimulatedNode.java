@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.view.HeapLender;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.privacy.Salts;
@@ -15,6 +14,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.raft.ModelHost;
 import hushcount.server.read.Releases;
 import hushcount.server.store.Directories;
+import hushcount.server.view.HeapLender;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import hushcount.simulation.disk.Disk;

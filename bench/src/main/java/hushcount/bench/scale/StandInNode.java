@@ -88,7 +88,7 @@ final class StandInNode implements AutoCloseable {
                     MEMORY,
                     ROOM_BYTES,
                     List.of(),
-NodeReport.ControllerCopy.WORKING,
+                    NodeReport.ControllerCopy.WORKING,
                     List.of(),
                     List.of());
         }
@@ -104,7 +104,7 @@ NodeReport.ControllerCopy.WORKING,
                 MEMORY,
                 ROOM_BYTES,
                 view.sharedFiles(),
-NodeReport.ControllerCopy.WORKING,
+                NodeReport.ControllerCopy.WORKING,
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))
                         .map(shard -> ledger(shard, view.progress().nextMinute(), over))

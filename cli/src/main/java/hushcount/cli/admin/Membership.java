@@ -108,7 +108,11 @@ final class Membership {
         directory.recordMembers(members);
         System.out.printf(
                 "Added %s, on ports %d to %d. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n",
-                node.id(), node.port(), node.peerPort(), directory.node(node.id()).root(), node.host());
+                node.id(),
+                node.port(),
+                node.peerPort(),
+                directory.node(node.id()).root(),
+                node.host());
     }
 
     void drain(String id) throws IOException {

@@ -239,7 +239,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private static boolean isCaughtUp(Status status) {
-        return status.nodes().stream().allMatch(node -> Set.of("up", "draining", "revoked").contains(node.state()));
+        return status.nodes().stream()
+                .allMatch(node -> Set.of("up", "draining", "revoked").contains(node.state()));
     }
 
     private synchronized void startNodes() {

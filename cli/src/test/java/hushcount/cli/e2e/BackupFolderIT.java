@@ -212,7 +212,10 @@ class BackupFolderIT {
             reply(exchange, 410, Json.write(Map.of("detail", "It has expired.")));
         } else {
             restored.add(name);
-            reply(exchange, 200, Json.write(new DayBackups.RestoredController(Instant.EPOCH, false, false, Map.of(), List.of())));
+            reply(
+                    exchange,
+                    200,
+                    Json.write(new DayBackups.RestoredController(Instant.EPOCH, false, false, Map.of(), List.of())));
         }
     }
 

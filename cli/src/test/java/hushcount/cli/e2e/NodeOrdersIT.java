@@ -56,7 +56,8 @@ class NodeOrdersIT {
             assertThat(folder.node("n4").config()).exists();
             assertThat(ids(cluster)).containsExactly("n1", "n2", "n3", "n4");
 
-            String said = cli.run("admin", "replace", "n2", "127.0.0.1", "--dir", "c").ok();
+            String said =
+                    cli.run("admin", "replace", "n2", "127.0.0.1", "--dir", "c").ok();
             int port = cluster.api(Role.OPERATOR).status().nodes().getLast().port();
             assertThat(said).contains("n5, on ports " + port + " to " + (port + 2));
             cli.run("admin", "add-node", "127.0.0.1", "--dir", "c").ok();

@@ -199,7 +199,8 @@ class TotalLossIT {
             drill.run("admin", "begin").ok();
             drill.run("admin", "give-up-days").ok();
             drill.setClock(RESTART);
-            drill.playUntil("n3 is named", status -> status.nodes().getLast().state().equals("revoked"));
+            drill.playUntil(
+                    "n3 is named", status -> status.nodes().getLast().state().equals("revoked"));
 
             drill.join("replace", "n3");
             assertThat(drill.playUntilSettled(3).problems()).noneMatch(problem -> problem.contains("replace"));

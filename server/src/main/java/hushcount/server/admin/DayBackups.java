@@ -67,7 +67,11 @@ public interface DayBackups {
      */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     record RestoredController(
-            Instant taken, boolean ownTokenRevoked, boolean halted, Map<String, String> renamedTokens, List<String> returnedNodes) {}
+            Instant taken,
+            boolean ownTokenRevoked,
+            boolean halted,
+            Map<String, String> renamedTokens,
+            List<String> returnedNodes) {}
 
     Contents contents();
 

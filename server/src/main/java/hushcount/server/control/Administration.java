@@ -119,7 +119,7 @@ record Administration(
                         next.policy().revokedTokens().contains(order.caller()),
                         next.progress().halted(),
                         backup.renamedIn(next),
- backup.returnedIn(next)));
+                        backup.returnedIn(next)));
     }
 
     private Decision setClock(Instant now) {
@@ -190,8 +190,7 @@ record Administration(
         if (roster.nodes().size() - old.draining().size() <= needed) {
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
-        return new Decision(
-                state.with(old.withMoreDraining(List.of(node))), "drain " + node, Map.of("draining", node));
+        return new Decision(state.with(old.withMoreDraining(List.of(node))), "drain " + node, Map.of("draining", node));
     }
 
     private Decision giveUp(String node) {

@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.view.Roster;
-import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.ControllerState.AuditEntry;
@@ -12,6 +10,7 @@ import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Schedule.Spending;
 import java.time.Instant;
@@ -70,7 +69,8 @@ record ControllerBackup(
                 tokens,
                 policy.revokedTokens(),
                 state.topology().roster().nodes().stream().map(NodeAddress::id).toList(),
-                Stream.concat(policy.draining().stream(), policy.revokedMembers().stream()).toList(),
+                Stream.concat(policy.draining().stream(), policy.revokedMembers().stream())
+                        .toList(),
                 policy.removed(),
                 Auditing.forBackup(state.audit()),
                 state.schedule().spent().entries(),
@@ -85,7 +85,8 @@ record ControllerBackup(
      */
     ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
         ControllerState next = state.withAudit(state.unaudited(audit));
-        Policy policy = withReturnedNodesRevoked(mergedPolicy(state), state.topology().roster());
+        Policy policy =
+                withReturnedNodesRevoked(mergedPolicy(state), state.topology().roster());
         if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
             next = next.with(policy);
         }
@@ -154,13 +155,17 @@ record ControllerBackup(
                 - policy.draining().size()
                 - policy.revokedMembers().size()
                 - returned.size();
-        boolean canLeave = !nodes.isEmpty() && staying >= Math.max(Placements.COPIES, nodes.size() - leavingNodes.size());
+        boolean canLeave =
+                !nodes.isEmpty() && staying >= Math.max(Placements.COPIES, nodes.size() - leavingNodes.size());
         return canLeave ? policy.withMoreDraining(returned) : policy.withMoreRevokedMembers(returned);
     }
 
     /** The members that the backup has as removed. */
     List<String> returnedIn(ControllerState state) {
-        return Stream.concat(state.policy().revokedMembers().stream(), state.policy().draining().stream().filter(node -> removedNodes.contains(node) && !state.isGivenUp(node)))
+        return Stream.concat(
+                        state.policy().revokedMembers().stream(),
+                        state.policy().draining().stream()
+                                .filter(node -> removedNodes.contains(node) && !state.isGivenUp(node)))
                 .toList();
     }
 

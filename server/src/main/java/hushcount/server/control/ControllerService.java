@@ -4,7 +4,6 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
-import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Order;
 import hushcount.server.counter.query.CounterReader;

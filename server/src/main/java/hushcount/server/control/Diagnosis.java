@@ -212,7 +212,8 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private Stream<String> revokedMembers() {
         return state.policy().revokedMembers().stream()
-                .map(node -> node + " had been removed, and its certificate works until it has left again; run `hushcount admin replace "
+                .map(node -> node
+                        + " had been removed, and its certificate works until it has left again; run `hushcount admin replace "
                         + node + " HOST`");
     }
 
@@ -368,7 +369,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         boolean controllerWorks = heard.get().controller().ready()
                 || !state.topology().roster().controller().heldBy(node);
-        return controllerWorks && placedCopiesWork(node) && !new SharedFileCopies(state, nodeReports).lacksSome(node) ? "up" : "starting";
+        return controllerWorks && placedCopiesWork(node) && !new SharedFileCopies(state, nodeReports).lacksSome(node)
+                ? "up"
+                : "starting";
     }
 
     /** A report may also list copies that have just moved away. */

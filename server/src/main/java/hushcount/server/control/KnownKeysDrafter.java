@@ -1,24 +1,17 @@
 package hushcount.server.control;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CancellationException;
-import hushcount.server.view.HeapLender;
-import hushcount.server.control.KnownKeysPlanner.Choice;
 import hushcount.env.Environment;
-import hushcount.formats.Minutes;
-import hushcount.privacy.KeySpec;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.PreferredKeys;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.SharedFiles;
+import hushcount.server.control.KnownKeysPlanner.Choice;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
-import hushcount.server.view.Day;
-import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.HeapLender;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,14 +20,12 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes a day's {@link KnownKeys} to a shared file. They come from the day before's release of 22:55, read as an analyst
@@ -68,14 +59,13 @@ public final class KnownKeysDrafter {
         newest = result;
         Draft draft = new Draft(view, parameters, day, result);
         written = written.handleAsync((_, _) -> draft.write(before), env::spawn);
-        var _ = written.thenCompose(draft::share)
-                .whenComplete((choice, failure) -> {
-                    if (failure == null) {
-                        result.complete(choice);
-                    } else {
-                        result.completeExceptionally(failure);
-                    }
-                });
+        var _ = written.thenCompose(draft::share).whenComplete((choice, failure) -> {
+            if (failure == null) {
+                result.complete(choice);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
         return result;
     }
 
@@ -112,25 +102,25 @@ public final class KnownKeysDrafter {
         }
 
         private Choice choose(View.Standing before) throws IOException {
-        Catalogue catalogue = Catalogue.of(view, files)
-                .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
-        boolean fits = parameters.fields().contains(catalogue.field());
-        KnownKeys known = new KnownKeys(
-                parameters, fits ? catalogue.field() : parameters.fields().getFirst());
-        if (before instanceof View.Published published) {
-            IntStream.range(0, published.day().plan().calibration().floors().size())
-                    .forEach(keyIndex -> readListed(published, keyIndex, known));
-        }
-        List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
-                .filter(_ -> fits)
-                .flatMap(ahead -> catalogue.itemsWith(Map.of(
-                        Catalogue.RELEASED,
-                        LocalDate.ofEpochDay((long) day + ahead).toString()))));
-        List<String> all = fits
-                        && catalogue.rows() <= KnownKeys.MOST_IN_SET
-                        && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
-                ? catalogue.items().toList()
-                : List.of();
+            Catalogue catalogue = Catalogue.of(view, files)
+                    .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
+            boolean fits = parameters.fields().contains(catalogue.field());
+            KnownKeys known = new KnownKeys(
+                    parameters, fits ? catalogue.field() : parameters.fields().getFirst());
+            if (before instanceof View.Published published) {
+                IntStream.range(0, published.day().plan().calibration().floors().size())
+                        .forEach(keyIndex -> readListed(published, keyIndex, known));
+            }
+            List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
+                    .filter(_ -> fits)
+                    .flatMap(ahead -> catalogue.itemsWith(Map.of(
+                            Catalogue.RELEASED,
+                            LocalDate.ofEpochDay((long) day + ahead).toString()))));
+            List<String> all = fits
+                            && catalogue.rows() <= KnownKeys.MOST_IN_SET
+                            && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
+                    ? catalogue.items().toList()
+                    : List.of();
             return save(known, releases, all);
         }
 

@@ -37,7 +37,9 @@ record Policy(
 
     Policy {
         settingsChanged = Objects.requireNonNullElse(settingsChanged, Instant.EPOCH);
-        revokedMembers = Objects.requireNonNullElse(revokedMembers, List.<String>of()).stream().filter(node -> !draining.contains(node)).toList();
+        revokedMembers = Objects.requireNonNullElse(revokedMembers, List.<String>of()).stream()
+                .filter(node -> !draining.contains(node))
+                .toList();
         revokedTokens = Objects.requireNonNullElse(revokedTokens, List.of());
     }
 
@@ -47,12 +49,28 @@ record Policy(
 
     Policy with(Settings changed, Instant time) {
         return new Policy(
-                changed, time, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+                changed,
+                time,
+                nextLedgerId,
+                draining,
+                revokedMembers,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes);
     }
 
     Policy withNextLedgerId(int id) {
         return new Policy(
-                settings, settingsChanged, id, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes);
+                settings,
+                settingsChanged,
+                id,
+                draining,
+                revokedMembers,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes);
     }
 
     Policy withDraining(List<String> nodes) {
@@ -60,7 +78,8 @@ record Policy(
                 settings,
                 settingsChanged,
                 nextLedgerId,
-                nodes, revokedMembers,
+                nodes,
+                revokedMembers,
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
@@ -89,7 +108,8 @@ record Policy(
                 settings,
                 settingsChanged,
                 nextLedgerId,
-                draining, revokedMembers,
+                draining,
+                revokedMembers,
                 nodes,
                 revokedTokens,
                 doubtAnsweredIndex,
@@ -98,12 +118,28 @@ record Policy(
 
     Policy withDoubtAnsweredAt(long index) {
         return new Policy(
-                settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, index, expiryWaitMinutes);
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                revokedMembers,
+                removed,
+                revokedTokens,
+                index,
+                expiryWaitMinutes);
     }
 
     Policy withExpiryWait(int minutes) {
         return new Policy(
-                settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, minutes);
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                revokedMembers,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                minutes);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -130,7 +166,8 @@ record Policy(
                 settings,
                 settingsChanged,
                 nextLedgerId,
-                draining, revokedMembers,
+                draining,
+                revokedMembers,
                 removed,
                 tokens.toList(),
                 doubtAnsweredIndex,

@@ -1,7 +1,7 @@
 package hushcount.server.http;
 
-import hushcount.server.view.HeapLender;
 import hushcount.server.admin.Refusal;
+import hushcount.server.view.HeapLender;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -8,9 +8,7 @@ import hushcount.server.identity.Token;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -139,8 +137,7 @@ final class Router extends Handler.Abstract {
             tokens.requireClaimed();
         }
         Connection connection = request.getConnectionMetaData().getConnection();
-        try (Admission.Ticket ticket =
-                lanes.of(lane).enter(token.name())) {
+        try (Admission.Ticket ticket = lanes.of(lane).enter(token.name())) {
             connections.noteAdmitted(connection);
             if (lane == RequestClass.READ) {
                 TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());

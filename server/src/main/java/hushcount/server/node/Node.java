@@ -1,9 +1,9 @@
 package hushcount.server.node;
 
-import hushcount.server.http.Lanes;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.http.HttpApi;
+import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;

@@ -1,8 +1,5 @@
 package hushcount.server.node;
 
-import hushcount.server.counter.file.KeyHasher;
-import hushcount.server.control.KnownKeysDrafter;
-import hushcount.server.view.HeapLender;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.catalogue.SharedFiles;
@@ -12,6 +9,7 @@ import hushcount.server.control.ControllerService;
 import hushcount.server.control.DeadNodes;
 import hushcount.server.control.Founding;
 import hushcount.server.control.FoundingPermit;
+import hushcount.server.control.KnownKeysDrafter;
 import hushcount.server.control.LastKnownTokens;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.control.SampledClock;
@@ -19,6 +17,7 @@ import hushcount.server.control.SealedBackups;
 import hushcount.server.control.SharedCatalogue;
 import hushcount.server.control.SurvivorCheck;
 import hushcount.server.counter.CounterService;
+import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
@@ -31,6 +30,7 @@ import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.ClusterClock;
+import hushcount.server.view.HeapLender;
 import hushcount.server.view.RealTime;
 import hushcount.server.view.RelayedPeers;
 import hushcount.server.view.TestClock;
@@ -179,7 +179,8 @@ public final class Services implements AutoCloseable {
                 ledger.memory(),
                 ledger.roomBytes(),
                 soundSharedFiles(),
-                new NodeReport.ControllerCopy(controller.ready(), controller.trouble().orElse(null)),
+                new NodeReport.ControllerCopy(
+                        controller.ready(), controller.trouble().orElse(null)),
                 ledger.report(),
                 counter.report());
     }

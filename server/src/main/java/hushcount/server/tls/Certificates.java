@@ -80,7 +80,8 @@ public final class Certificates {
                 .filter(candidate -> OwnersProof.holds(proof, candidate.getPublicKey()))
                 .findFirst()
                 .map(authority -> new Certificates(authority, key))
-                .orElseThrow(() -> new IOException(file + " has no certificate for the " + AUTHORITY_KEY + " beside it"));
+                .orElseThrow(
+                        () -> new IOException(file + " has no certificate for the " + AUTHORITY_KEY + " beside it"));
     }
 
     /** Reads ca.key alone. */

@@ -1,9 +1,8 @@
 package hushcount.server.control;
 
-import java.util.Collections;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.Administration.Decision;
@@ -14,6 +13,7 @@ import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -1,16 +1,18 @@
 package hushcount.server.control;
 
-import hushcount.server.admin.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status;
 import hushcount.server.control.ControllerState.AuditEntry;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.PrivacyReport;
@@ -308,6 +310,22 @@ class ControllerBackupTest {
         restore(backup);
         cluster.settle();
         assertThat(cluster.state.policy().removed()).containsExactly("n1");
+    }
+
+    @Test
+    @KnownBug(ids = "S40", shownBy = "the ids whose certificates work")
+    void aReplacedFirstNodeIsRefusedFromTheRestoreOn() {
+        ControllerState first = cluster.state;
+        replaceFirstNode(3);
+        cluster.settle();
+        ControllerBackup backup = backUp();
+        cluster.state = first;
+        restore(backup);
+        cluster.settle();
+        assertThat(cluster.state.topology().roster().nodes())
+                .map(NodeAddress::id)
+                .as("the ids whose certificates work")
+                .doesNotContain("n1");
     }
 
     private void replaceFirstNode(int newcomer) {

@@ -1,19 +1,16 @@
 package hushcount.server.control;
 
-import hushcount.privacy.KeyCodec;
-import hushcount.server.counter.query.Row;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import hushcount.server.view.StoredCatalogue;
-import hushcount.server.counter.query.Page;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
+import hushcount.privacy.KeyCodec;
 import hushcount.server.control.KnownKeysPlanner.Choice;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.Page;
+import hushcount.server.counter.query.Row;
+import hushcount.server.view.StoredCatalogue;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -22,7 +19,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However the known keys stall, the next day gets its plan. KnownKeysIT has the way that works. */
 class KnownKeysPlannerTest {
@@ -125,7 +125,8 @@ class KnownKeysPlannerTest {
             }
             assertThat(afterSeconds(1, DUE)).isEmpty();
             steps.add(drafts.size() + " begun");
-            return CompletableFuture.completedFuture(new Page(List.of(new Row(KeyCodec.encode(0, List.of("t", "US")), 9, 0)), false));
+            return CompletableFuture.completedFuture(new Page(
+                    List.of(new Row(KeyCodec.encode(0, List.of("t", "US")), 9, 0)), false));
         };
         drafts.getFirst().run();
         assertThat(steps).containsExactly("borrow", "read", "1 begun", "give back");

@@ -1,8 +1,8 @@
 package hushcount.server.control;
 
-import hushcount.server.admin.NodeReport.ControllerCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.admin.NodeReport.ControllerCopy;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;

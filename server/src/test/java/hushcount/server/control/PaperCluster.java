@@ -187,7 +187,7 @@ final class PaperCluster {
                         withoutSharedFiles.contains(node)
                                 ? List.of()
                                 : state.view().sharedFiles(),
- controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
+                        controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))
                                 .map(shard -> ledger(node, shard))

@@ -1,10 +1,10 @@
 package hushcount.server.http;
 
-import hushcount.server.view.HeapLender;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.server.view.HeapLender;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;

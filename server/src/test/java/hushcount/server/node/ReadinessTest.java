@@ -94,7 +94,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 new NodeMemory(1, 1, 0),
                 0,
                 List.of(),
-NodeReport.ControllerCopy.WORKING,
+                NodeReport.ControllerCopy.WORKING,
                 List.of(),
                 List.of(copy));
     }
