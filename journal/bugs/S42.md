@@ -6,8 +6,10 @@
 
 **Cause.** A new catalogue or a new term began another draft and left the old one running. No draft was in any budget.
 
-**Fix.** `KnownKeysDrafter` outlasts terms and makes one draft at a time. One that is outdated stops at its next page or key. A draft borrows its heap from the reads' lane. If the lane's budget cannot hold it, it takes the place of the one request that may go beyond, and waits up to 10 s for a present one to end.
+**Fix.** `KnownKeysDrafter` outlasts terms and makes one draft at a time. One that is outdated stops at its next page or key. A draft borrows its heap from the reads' lane. If the lane's budget cannot hold it, it takes the place of the one request that may go beyond, and waits up to five minutes for a present one to end.
 
-**Cost.** While a draft runs, large reads on the leader may get 429. A large read that outlasts the 10 s still runs beside it, since a slow reader must not decide a plan.
+**Failed attempt.** A wait of 10 s. On busy cores the largest look-up took over a minute, the draft ran beside it, and the collections were as before.
+
+**Cost.** While a draft runs, large reads on the leader may get 429. A large read that outlasts the five minutes still runs beside it, since a slow reader must not decide a plan. A plan that is already late waits for seconds only, so a large read can then cost it its known keys.
 
 **Tests.** `KnownKeysPlannerTest.aDraftThatIsOutdatedStopsAndGivesItsHeapBackBeforeTheNextBegins`, `AdmissionTest.aLargeLoanFollowsTheRequestThatIsBeyondTheBudgetAndComesBeforeTheNext`.

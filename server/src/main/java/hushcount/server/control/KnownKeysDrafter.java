@@ -92,6 +92,7 @@ public final class KnownKeysDrafter {
         Choice write(View.Standing before) {
             requireWanted();
             try (HeapLender.Loan _ = heap.lend(KnownKeys.MOST_HEAP_BYTES)) {
+                requireWanted();
                 return choose(before);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

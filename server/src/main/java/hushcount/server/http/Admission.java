@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class Admission {
     private static final Duration FOR_MEMORY = Duration.ofSeconds(3);
-    /** So that no slow reader decides whether the node's own work is done. */
-    private static final Duration FOR_OVERDRAFT = Duration.ofSeconds(10);
+    /** Longer than the largest read takes, but no slow download decides whether the node's own work is done. */
+    private static final Duration FOR_OVERDRAFT = Duration.ofMinutes(5);
 
     private static final int KEPT_DIVISOR = 4;
     private static final int SHARE_DIVISOR = 16;

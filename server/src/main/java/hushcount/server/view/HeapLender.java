@@ -10,6 +10,6 @@ public interface HeapLender {
         void close();
     }
 
-    /** May wait some seconds, and never refuses. */
+    /** May wait for a large request to end, and never refuses. */
     Loan lend(long bytes) throws InterruptedException;
 }

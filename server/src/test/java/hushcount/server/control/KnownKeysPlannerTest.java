@@ -135,7 +135,9 @@ class KnownKeysPlannerTest {
 
     @Test
     void aDraftThatThePlanHasGoneOnWithoutTakesNothing() {
-        aSlowDraftMayTakeUntilShortlyBeforeMidnight();
+        publishThrough(MIDNIGHT + Activity.MINUTE);
+        assertThat(afterSeconds(0, DUE)).isEmpty();
+        assertThat(afterSeconds(3000, DUE + 50)).isEqualTo(NONE);
         drafts.getFirst().run();
         assertThat(steps).isEmpty();
     }
