@@ -10,6 +10,8 @@
 
 **Failed attempt.** A wait of 10 s. On busy cores the largest look-up took over a minute, the draft ran beside it, and the collections were as before.
 
+**Seen after it,** in one run of the same case: the leader spent 8 of 79 s in full collections, like the other nodes, no post got 503, and the plan had known keys after 92 s. One of the two stores still took over 25 s.
+
 **Cost.** While a draft runs, large reads on the leader may get 429. A large read that outlasts the five minutes still runs beside it, since a slow reader must not decide a plan. A plan that is already late waits for seconds only, so a large read can then cost it its known keys.
 
 **Tests.** `KnownKeysPlannerTest.aDraftThatIsOutdatedStopsAndGivesItsHeapBackBeforeTheNextBegins`, `AdmissionTest.aLargeLoanFollowsTheRequestThatIsBeyondTheBudgetAndComesBeforeTheNext`.
