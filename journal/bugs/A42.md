@@ -13,7 +13,7 @@ It has two twins in it: small evening keys, whose sum lay above its interval, an
 
 On the node the same sum is now inside its interval in 8 readings and null in 14.
 
-**Cost.** On heavy days, sums of small keys are null more often: a sum of 100 steady ones in about half of the readings with 90,000 listeners of 400 events, where it was a third. A figure takes 32 bytes more while a large read holds it.
+**Cost.** On heavy days, sums of small keys are null more often: a sum of 100 steady ones in about half of the readings with 90,000 listeners of 400 events, where it was a third. A figure takes 16 bytes more while a large read holds it.
 
 **Failed attempts.** Without a bound by the small keys' own sum, 500 unplayed keys made a large one null in nearly half of the readings. The rules were fitted on draws 0 to 11, but that bound and
 the upper end's rule were chosen after the tests' draws had failed. On two further sets of twelve draws, the evening sum missed in 15% and 3% of its readings, and the night's in 3% and 4%.

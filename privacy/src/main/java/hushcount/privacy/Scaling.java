@@ -94,7 +94,7 @@ record Scaling(
                 counted * down,
                 counted * up,
                 upperEnd,
-                versions.withholdsGuesses() ? timingBias : TimingBias.NONE,
+                versions.withholdsGuesses() ? timingBias.rounded() : TimingBias.NONE,
                 ratio / (1 + ratio),
                 Math.max(1, Math.abs((double) value)),
                 saturated,

@@ -14,6 +14,11 @@ import static hushcount.privacy.Belief.square;
 public record TimingBias(double down, double downVariance, double up, double untimed) {
     static final TimingBias NONE = new TimingBias(0, 0, 0, 0);
 
+    /** A key's is kept to a float's precision, so that a large read can pack it without changing it. */
+    TimingBias rounded() {
+        return new TimingBias((float) down, (float) downVariance, (float) up, (float) untimed);
+    }
+
     TimingBias plus(TimingBias other) {
         return new TimingBias(
                 down + other.down, downVariance + other.downVariance, up + other.up, untimed + other.untimed);

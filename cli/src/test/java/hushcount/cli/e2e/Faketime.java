@@ -15,6 +15,10 @@ import java.util.stream.Stream;
 
 /** Runs nodes with a shifted wall clock. */
 final class Faketime {
+    /** It names a semaphore by its process id, and fails if one that was killed has left that behind. */
+    private static final String WITHOUT_LEFTOVERS =
+            "rm -f /dev/shm/sem.faketime_sem_$$ /dev/shm/faketime_shm_$$; exec faketime \"$@\"";
+
     private Faketime() {}
 
     static void require() throws IOException, InterruptedException {
@@ -25,7 +29,7 @@ final class Faketime {
     /** {@link LocalNode#stop} finds the process, but {@link LocalNode#kill} does not. */
     static void start(LocalNode node, String offset) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
-                Stream.concat(Stream.of("faketime", "-m", "--exclude-monotonic", "-f", offset), node.command().stream())
+                Stream.concat(Stream.of("sh", "-c", WITHOUT_LEFTOVERS, "-", "-m", "--exclude-monotonic", "-f", offset), node.command().stream())
                         .toList());
         // Without this, the library makes every timed wait of the JVM return at once.
         builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");

@@ -46,7 +46,7 @@ public final class Listings {
     /** Beside its bytes: its array, and its places in a sorted set and a list. */
     private static final int BYTES_PER_CANDIDATE = 72;
 
-    private static final int BYTES_PER_READING = 360;
+    private static final int BYTES_PER_READING = 460;
 
     private final Environment env;
     private final CounterReader counters;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Many figures in one array, which takes a third less heap than their objects and gives the collector nothing to copy. */
 final class PackedFigures {
-    static final int BYTES_EACH = 1 + 15 * Long.BYTES;
+    static final int BYTES_EACH = 1 + 11 * Long.BYTES + 4 * Float.BYTES;
 
     private static final int PRESENT = 1;
     private static final int ESTIMATED = 2;
@@ -40,10 +40,10 @@ final class PackedFigures {
                     .putDouble(estimate.biasUp())
                     .putDouble(estimate.upperEnd().variance())
                     .putDouble(estimate.upperEnd().bias())
-                    .putDouble(estimate.timingBias().down())
-                    .putDouble(estimate.timingBias().downVariance())
-                    .putDouble(estimate.timingBias().up())
-                    .putDouble(estimate.timingBias().untimed())
+                    .putFloat((float) estimate.timingBias().down())
+                    .putFloat((float) estimate.timingBias().downVariance())
+                    .putFloat((float) estimate.timingBias().up())
+                    .putFloat((float) estimate.timingBias().untimed())
                     .putDouble(estimate.refusedShare())
                     .putDouble(estimate.weight());
         }
@@ -75,8 +75,7 @@ final class PackedFigures {
                                 packed.getDouble(),
                                 packed.getDouble(),
                                 new Estimate.UpperEnd(packed.getDouble(), packed.getDouble()),
-                                new TimingBias(
-                                        packed.getDouble(), packed.getDouble(), packed.getDouble(), packed.getDouble()),
+                                new TimingBias(packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat()),
                                 packed.getDouble(),
                                 packed.getDouble(),
                                 (flags & UNBOUNDED) != 0,

@@ -38,8 +38,9 @@ final class Readings {
     Readings(SteadyLookUp lookUp, Room room, List<Stop> stops, Release shown, List<byte[]> keys, boolean withTotals) {
         this.shown = shown;
         this.keys = keys;
+        // Only a ranking goes by rises, and it has one stop.
         this.stops = stops.stream()
-                .map(stop -> new StopFigures(stop, keys.size(), withTotals))
+                .map(stop -> new StopFigures(stop, keys.size(), withTotals, stops.size() == 1))
                 .toList();
         partsByDay = this.stops.stream()
                 .flatMap(figures -> figures.stop().spans().stream().map(span -> new Part(figures, span)))

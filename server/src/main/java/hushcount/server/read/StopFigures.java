@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the figures of a read's keys at one stop, from its pieces in the order of their days. It allocates at the first. */
 final class StopFigures {
     private static final int BYTES_WHEN_EMPTY = 400;
-    private static final int BYTES_PER_OPEN_SUM = 140;
+    private static final int BYTES_PER_OPEN_SUM = 190;
 
     private final Stop stop;
     private final int keys;
     private final boolean withTotals;
+    private final boolean withRises;
     private final BitSet listed = new BitSet(0);
     private @Nullable PackedFigures totals;
     private @Nullable PackedFigures changes;
@@ -20,23 +21,28 @@ final class StopFigures {
     /** By key, while some of the period's days are still to come. */
     private @Nullable FigureSum[] openSums = {};
 
-    StopFigures(Stop stop, int keys, boolean withTotals) {
+    StopFigures(Stop stop, int keys, boolean withTotals, boolean withRises) {
         this.stop = stop;
         this.keys = keys;
         this.withTotals = withTotals;
+        this.withRises = withRises;
     }
 
     /** Stops are in order, so only one at a time has open sums. */
     static long heapBytesOf(List<StopFigures> all) {
-        boolean spansDays = all.stream().anyMatch(each -> each.stop.spans().size() > 1);
+        boolean spansDays = all.stream().anyMatch(StopFigures::spansDays);
         return all.stream().mapToLong(StopFigures::heapBytes).sum()
                 + (spansDays ? (long) all.getFirst().keys * BYTES_PER_OPEN_SUM : 0);
     }
 
     private long heapBytes() {
         int ofTotal = withTotals ? PackedFigures.BYTES_EACH : 0;
-        int ofChange = stop.period() == null ? 0 : PackedFigures.BYTES_EACH + Long.BYTES + Integer.BYTES;
+        int ofChange = stop.period() == null ? 0 : PackedFigures.BYTES_EACH + (withRises ? Long.BYTES : 0) + (spansDays() ? Integer.BYTES : 0);
         return BYTES_WHEN_EMPTY + (long) keys * (ofTotal + ofChange);
+    }
+
+    private boolean spansDays() {
+        return stop.spans().size() > 1;
     }
 
     Stop stop() {
@@ -66,13 +72,17 @@ final class StopFigures {
     private void addChange(int key, @Nullable Figure change, long rise, boolean isLast) {
         if (changes == null) {
             changes = new PackedFigures(keys);
-            rises = new long[keys];
-            openSums = new FigureSum[keys];
+            rises = new long[withRises ? keys : 0];
+            openSums = new FigureSum[spansDays() ? keys : 0];
         }
-        FigureSum sum = Objects.requireNonNullElseGet(openSums[key], FigureSum::new);
+        FigureSum sum = Objects.requireNonNullElseGet(spansDays() ? openSums[key] : null, FigureSum::new);
         sum.add(change);
-        rises[key] += rise;
-        openSums[key] = isLast ? null : sum;
+        if (withRises) {
+            rises[key] += rise;
+        }
+        if (spansDays()) {
+            openSums[key] = isLast ? null : sum;
+        }
         if (isLast && sum.figures() == stop.spans().size()) {
             changes.put(key, sum.total(stop.values()));
         }
@@ -85,7 +95,7 @@ final class StopFigures {
                 listed.get(key),
                 totals == null ? null : totals.get(key),
                 changes == null ? null : changes.get(key),
-                changes == null ? 0 : rises[key],
+                key < rises.length ? rises[key] : 0,
                 stop.coverage());
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sum {
     /** With its place in a map. */
-    static final int HEAP_BYTES = 384;
+    static final int HEAP_BYTES = 480;
 
     private final FigureColumns figures;
     private final Stop stop;
