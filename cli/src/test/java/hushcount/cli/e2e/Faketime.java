@@ -28,9 +28,10 @@ final class Faketime {
 
     /** {@link LocalNode#stop} finds the process, but {@link LocalNode#kill} does not. */
     static void start(LocalNode node, String offset) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder(
-                Stream.concat(Stream.of("sh", "-c", WITHOUT_LEFTOVERS, "-", "-m", "--exclude-monotonic", "-f", offset), node.command().stream())
-                        .toList());
+        ProcessBuilder builder = new ProcessBuilder(Stream.concat(
+                        Stream.of("sh", "-c", WITHOUT_LEFTOVERS, "-", "-m", "--exclude-monotonic", "-f", offset),
+                        node.command().stream())
+                .toList());
         // Without this, the library makes every timed wait of the JVM return at once.
         builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
         builder.redirectErrorStream(true)

@@ -75,7 +75,8 @@ final class PackedFigures {
                                 packed.getDouble(),
                                 packed.getDouble(),
                                 new Estimate.UpperEnd(packed.getDouble(), packed.getDouble()),
-                                new TimingBias(packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat()),
+                                new TimingBias(
+                                        packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat()),
                                 packed.getDouble(),
                                 packed.getDouble(),
                                 (flags & UNBOUNDED) != 0,

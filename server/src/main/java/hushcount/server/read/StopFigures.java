@@ -37,7 +37,9 @@ final class StopFigures {
 
     private long heapBytes() {
         int ofTotal = withTotals ? PackedFigures.BYTES_EACH : 0;
-        int ofChange = stop.period() == null ? 0 : PackedFigures.BYTES_EACH + (withRises ? Long.BYTES : 0) + (spansDays() ? Integer.BYTES : 0);
+        int ofChange = stop.period() == null
+                ? 0
+                : PackedFigures.BYTES_EACH + (withRises ? Long.BYTES : 0) + (spansDays() ? Integer.BYTES : 0);
         return BYTES_WHEN_EMPTY + (long) keys * (ofTotal + ofChange);
     }
 
