@@ -17,10 +17,9 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 
 ## Backups and the operator's tools
 - After `abandon-day --no-backup`, `latest` and `/v1/privacy/budget` without `to` give 404. After a total loss the budget was once the plain sum, which is a bound but a loose one.
-- After `give-up`, a backup into a folder that lacks the lost day probably fails on every run.
 - One new node once took 80 s to join.
 - A 2.0.0 day with a longer end and a damaged shard, beside a shorter sound one in `checked`, may not restore. Days that a lost cluster had erased before its retention was lifted may stay in doubt.
-- Not run: the systemd unit, the alerts under Prometheus, `tls/http.pem`, `give-up` and zones.
+- Not run: the systemd unit, and the alerts for disks, memory, clocks, halts and replicas under Prometheus.
 
 ## Clients and reads
 - Connectors with different `--where` in the default group; a registry's passing 401.

@@ -7,8 +7,9 @@ and for the sum of 200, and so were half of the changes over 12 hours. Before th
 
 **Cause.** `KeyCapLosses.widen` saturates every key once over half of all events were refused for no want of points. It cannot tell a few bots on one key from everyone's repeats on all keys.
 
-**No estimator can show these values.** Take that day, and a second one with the same counted events. In the second, nobody repeats past `per_key`, but for one listener in 27, who loops one favourite about 370 more times.
+**No estimator can show these values from today's tallies.** Take that day, and a second one with the same counted events. In the second, nobody repeats past `per_key`, but for one listener in 27, who loops one favourite about 370 more times.
 As many events are refused, all still within the tallies' first tier, and refused repeats ask for no points. So counts, tallies and activity have the same expected values and the same noise. But on the second day nearly every key's raw count is its count, under half of the first day's.
 Whatever is right within 10% on one day is over twice off on the other, so null is the only true answer. This is an argument; the second day was not run.
+A model that had not written it agreed, provided that the loopers share a few tracks, and noted that a finer tier of the tallies could tell the days apart. That would change the budget's split, and was not tried.
 
 **Test.** `EstimateErrorsTest.largeKeysAreShownWhereEveryoneRepeatsAFavourite` is expected to fail.

@@ -6,8 +6,9 @@
 
 **Cause.** Each row's details were joined into 4 MB and copied by the writer, with nothing reserved. Nor did a look-up or a short top reserve Parquet's group of rows.
 
-**Fix.** `DetailsRoom` claims the heap for the widest row so far, and for the rows that a writer may have gathered, before a row is joined. Ordinary details stay within a read's free first step.
+**Fix.** `DetailsRoom` claims the heap for the widest row so far, and for the rows that a writer may have gathered, before a row is joined. Rows of up to 4,096 characters claim nothing.
+At first they did, and a model that tested the fix showed ordinary large look-ups being cut off after their 200. It also showed streams ending at a wide row, so downloads and streams claim nothing more than they did.
 
-**Cost.** Such reads wait for memory like large ones, and get 429 or 503 if there is none. Each detail is read twice.
+**Cost.** Such reads wait for memory like large ones, and get 429 or 503 if there is none, or are cut off if their answer has begun. Each detail is read twice.
 
-**Test.** `LargeReadTest.aLookUpReservesItsItemsDetails`.
+**Test.** `LargeReadTest.aLookUpReservesItsItemsDetails` and `ordinaryDetailsClaimNothingWhileTheAnswerIsWritten`.

@@ -242,6 +242,13 @@ class EstimateErrorsTest {
     }
 
     @Test
+    @KnownBug(ids = "A63", shownBy = "outside the interval")
+    void anEveningKeyStaysInItsIntervalOnADayThatBeganLate() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(13, CALIBRATION, 220, 1e5, draw));
+        assertHold("an evening key", read(days, day -> totals(day.playedOnly(21, 24, 0.003))));
+    }
+
+    @Test
     void aSumOfSmallNightKeysIsCloseOrFlagged() {
         days(draw -> new SimulatedDay(CALIBRATION, 400, 90_000, SAMPLE, draw, 0, 0))
                 .forEach(day -> assertCloseOrFlagged(sum(day.manyPlayedOnly(100, 0, 3, 7e-5), LAST)));
@@ -257,10 +264,14 @@ class EstimateErrorsTest {
     })
     void aSumOfSmallKeysOfThreeHoursStaysInItsInterval(int events, double listeners, int hour, double share) {
         List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, events, listeners, SAMPLE, draw, 0, 0));
-        assertHold("the sum", read(days, day -> {
+        List<Reading> sums = read(days, day -> {
             List<Track> keys = day.manyPlayedOnly(100, hour, hour + 3, share);
             return minutes().mapToObj(minute -> sum(keys, minute));
-        }));
+        });
+ assertHold("the sum", sums);
+ if (events < 100) {
+ assertMostlyShown(sums.stream().filter(sum -> sum.raw() > 0).toList());
+ }
     }
 
     @ParameterizedTest
@@ -268,7 +279,11 @@ class EstimateErrorsTest {
     void theKeysOfASmallRegionStayInTheirIntervalsHoweverMuchItPlays(int events, int listeners, int eventsElsewhere) {
         List<SimulatedDay> days = smallRegion(events, listeners, eventsElsewhere);
         assertHold("the hit", read(days, day -> totals(day.looped())));
-        assertHold("another key", read(days, day -> totals(day.playedOnly(0, 24, BELOW_KEY_CAP))));
+        List<Reading> other = read(days, day -> totals(day.playedOnly(0, 24, BELOW_KEY_CAP)));
+        assertHold("another key", other);
+        if (events <= 200) {
+            assertMostlyShown(other);
+        }
     }
 
     /** Its tallies are lost in their noise, so its hit looks like one that many listeners play once. */

@@ -55,6 +55,24 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare) {
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, 0);
+    }
+
+    /** Nobody plays before the hour, as on a cluster's first day. */
+    static SimulatedDay beginningAt(int hour, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, 60 * hour);
+    }
+
+    private SimulatedDay(
+            Calibration calibration,
+            int meanEvents,
+            double listeners,
+            int sample,
+            int draw,
+            int bots,
+            int loops,
+            double hitShare,
+            int firstMinute) {
         this.calibration = calibration;
         SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
@@ -65,7 +83,7 @@ final class SimulatedDay {
                     MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
             admission.keyStates[0] = 0;
             var hitState = admission.keyStates[0];
-            for (double time = random.nextDouble(gap); time < MINUTES; time += gap) {
+            for (double time = firstMinute + random.nextDouble(gap); time < MINUTES; time += gap) {
                 int minute = (int) time;
                 boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
                 admission.keyStates[0] = hit ? hitState : 0;

@@ -2,6 +2,7 @@ package hushcount.bench.scale;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -142,7 +143,8 @@ final class StandInNode implements AutoCloseable {
                 Collections.nCopies(Math.max(0, over + 1 - next), 0L),
                 view.progress().firstUnagreedMinute() - 1,
                 true,
-                0,
+                DayRuns.NONE,
+                DayRuns.NONE,
                 false,
                 false,
                 false,

@@ -244,9 +244,9 @@ public final class AdminCommand {
 
     @Command(
             name = "give-up-days",
-            header = "Tell readers that the days which a rollback lost will not come back.",
-            description =
-                    "Until then their minutes give 503, since a backup may hold them. Restore every backup first.")
+            header = "Tell readers that the days which were lost will not come back.",
+            description = "Until then their minutes give 503, since a backup may hold them. Restore every backup first."
+                    + " It also accepts the loss of the closed days' counter shards that no node has.")
     void giveUpDays() throws IOException {
         request(new AdminRequest.GiveUpDays());
         System.out.println("Readers are now told that the minutes which were not restored have no release.");

@@ -18,6 +18,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -81,12 +83,12 @@ record Backup(BackupFolder backups, Api api) {
             throw new Failure("it is not a closed day of this cluster");
         }
         boolean unchecked = Files.exists(folder.path()) && folder.manifest().isEmpty();
-        return update(unchecked ? folder.secondCopy() : folder, contents.counterShardsOf(folder.day()), releases);
+        return update(unchecked ? folder.secondCopy() : folder, contents, releases);
     }
 
-    private boolean update(DayFolder folder, int shards, String releases) throws IOException {
+    private boolean update(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {
         if (!Files.exists(folder.path())) {
-            add(folder, shards, releases);
+            add(folder, contents, releases);
             return true;
         }
         Manifest manifest = folder.manifest()
@@ -96,23 +98,32 @@ record Backup(BackupFolder backups, Api api) {
             throw new Failure(folder.path() + " holds other releases than the cluster has. Restore the day if the"
                     + " cluster has lost its end. Otherwise move that folder elsewhere, and back up again.");
         }
-        return mend(folder, shards, manifest);
+        return mend(folder, contents, manifest);
     }
 
-    private void add(DayFolder folder, int shards, String releases) throws IOException {
+    private void add(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {
         DayFolder draft = new DayFolder(folder.day(), draftOf(folder.path()));
         Directories.deleteTree(draft.path());
         PrivateFiles.createDirectories(draft.path());
         try {
-            mend(draft, shards, new Manifest(Manifest.VERSION, releases, Map.of()));
+            mend(draft, contents, new Manifest(Manifest.VERSION, releases, Map.of()));
             Directories.move(draft.path(), folder.path());
         } finally {
             Directories.deleteTree(draft.path());
         }
     }
 
-    private boolean mend(DayFolder folder, int shards, Manifest manifest) throws IOException {
-        List<Path> files = folder.planAndShards(shards);
+    private boolean mend(DayFolder folder, DayBackups.Contents contents, Manifest manifest) throws IOException {
+        int shards = contents.counterShardsOf(folder.day());
+        List<Integer> lost = contents.givenUpShardsOf(folder.day()).stream()
+                .filter(shard -> !manifest.files().containsKey(nameOf(folder.shard(shard))))
+                .toList();
+        List<Path> files = Stream.concat(
+                        Stream.of(folder.plan()),
+                        IntStream.range(0, shards)
+                                .filter(shard -> !lost.contains(shard))
+                                .mapToObj(folder::shard))
+                .toList();
         List<Path> unsound =
                 files.stream().filter(file -> !manifest.vouchesFor(file)).toList();
         if (unsound.isEmpty() && manifest.vouchesFor(folder.parity())) {
@@ -131,6 +142,9 @@ record Backup(BackupFolder backups, Api api) {
         long parityBytes = longest;
         checksums.put(nameOf(folder.parity()), write(folder.parity(), out -> Parity.write(files, parityBytes, out)));
         folder.write(new Manifest(Manifest.VERSION, manifest.releases(), checksums));
+        if (!lost.isEmpty()) {
+            System.err.println(folder.day() + " lacks the counter shards " + lost + ", which were given up.");
+        }
         return true;
     }
 

@@ -11,8 +11,6 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import tools.jackson.core.JacksonException;
@@ -56,14 +54,8 @@ record DayFolder(LocalDate day, Path path) {
         return path.resolve(day + ".plan");
     }
 
-    List<Path> shards(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(shard -> path.resolve(day + "." + shard))
-                .toList();
-    }
-
-    List<Path> planAndShards(int count) {
-        return Stream.concat(Stream.of(plan()), shards(count).stream()).toList();
+    Path shard(int number) {
+        return path.resolve(day + "." + number);
     }
 
     /** Rankings need every shard, and estimates nearly all, so the loss of one file would cost most of the day's reads. */

@@ -124,14 +124,22 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
             plan.require();
         }
         // Only the cluster can read from the plan how many shards the day has.
-        int shards = backups.contents(api).counterShardsOf(folder.day());
+        DayBackups.Contents contents = backups.contents(api);
+        int shards = contents.counterShardsOf(folder.day());
         int failed = 0;
-        for (Path file : folder.shards(shards)) {
+        for (int shard = 0; shard < shards; shard++) {
+            Path file = folder.shard(shard);
             try {
                 send(folder, file).require();
             } catch (Failure e) {
-                System.err.println(e.getMessage());
-                failed++;
+                if (!e.mayPass()
+                        && !Files.exists(file)
+                        && contents.givenUpShardsOf(folder.day()).contains(shard)) {
+                    System.err.println(nameOf(file) + " was given up, and is not in this backup.");
+                } else {
+                    System.err.println(e.getMessage());
+                    failed++;
+                }
             }
         }
         if (failed > 0) {

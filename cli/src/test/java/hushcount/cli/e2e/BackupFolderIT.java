@@ -42,6 +42,7 @@ class BackupFolderIT {
     private final CompletableFuture<Void> askedForLastShard = new CompletableFuture<>();
     private volatile CompletableFuture<Void> lastShard = CompletableFuture.completedFuture(null);
     private volatile String releases = "first";
+    private volatile List<Integer> givenUp = List.of();
     private volatile boolean emptied;
     private volatile boolean halted;
     private volatile boolean expired;
@@ -156,6 +157,31 @@ class BackupFolderIT {
     }
 
     @Test
+    void aDayIsSavedWithoutTheShardsThatWereGivenUpUntilTheyReturn() throws IOException {
+        givenUp = List.of(1);
+        assertThat(run("backup").ok()).contains(DAY + " is backed up");
+        assertThat(file(SHARDS.get(1))).doesNotExist();
+        assertThat(run("backup").ok()).contains("is up to date");
+        Files.writeString(file(SHARDS.get(0)), "rot");
+        run("restore").ok();
+        assertThat(restored).contains(SHARDS.get(0), SHARDS.get(2));
+
+        givenUp = List.of();
+        run("backup").ok();
+        assertRestoresWhole();
+    }
+
+    @Test
+    void aShardThatWasGivenUpStaysInTheBackupThatHasIt() throws IOException {
+        run("backup").ok();
+        givenUp = List.of(1);
+        Files.writeString(file(SHARDS.get(0)), "rot");
+        run("backup").ok();
+        Files.delete(file(SHARDS.get(1)));
+        assertRestoresWhole();
+    }
+
+    @Test
     void anExpiredDayFailsARestoreOnlyIfItWasNamed() {
         run("backup").ok();
         expired = true;
@@ -193,6 +219,7 @@ class BackupFolderIT {
                 listed ? List.of(DAY) : List.of(),
                 listed ? Map.of(DAY, SHARDS.size()) : Map.of(),
                 listed ? Map.of(DAY, releases) : Map.of(),
+                listed ? Map.of(DAY, givenUp) : Map.of(),
                 halted ? null : CONTROLLER,
                 CATALOGUE);
     }

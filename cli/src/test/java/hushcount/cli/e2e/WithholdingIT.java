@@ -395,6 +395,32 @@ class WithholdingIT {
     }
 
     @Test
+    void backupsSucceedOnceALostShardIsGivenUpAndTakeItWhenItReturns() throws IOException {
+        Path before = work.resolve("before");
+        Path after = work.resolve("after");
+        drill.run("admin", "backup", before).ok();
+        drill.awaitCheckpoints();
+        drill.restartAll(node -> Files.deleteIfExists(node.directory().data().resolve("counter/5/2026-03-05.archive")));
+        drill.awaitStatus(
+                "the loss",
+                status -> status.settled()
+                        && status.problems().stream().anyMatch(problem -> problem.contains("accepts the loss")));
+        drill.run("admin", "give-up-days").ok();
+        drill.awaitStatus("no problem", status -> status.problems().isEmpty());
+        assertThat(drill.run("admin", "backup", after).ok()).contains("2026-03-05 is backed up");
+        Path lost = after.resolve("2026-03-05/2026-03-05.5");
+        assertThat(lost).doesNotExist();
+        drill.run("admin", "restore", after).ok();
+
+        drill.run("admin", "restore", before).ok();
+        drill.assertUnchanged();
+        drill.await("the shard to be backed up again", () -> {
+            drill.run("admin", "backup", after).ok();
+            return Files.exists(lost);
+        });
+    }
+
+    @Test
     void countsFromUnderAnotherSecretAreNeverServed() throws IOException {
         drill.awaitCheckpoints();
         // With the witnesses gone too, the same cluster is made again, and draws other secrets.

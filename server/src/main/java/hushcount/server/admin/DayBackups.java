@@ -33,6 +33,7 @@ public interface DayBackups {
      * @param counterShards of the first day; no day has fewer
      * @param days the closed ones that have a release, oldest first
      * @param releasesByDay a fingerprint that differs if another history published the day, or it ended at another minute
+     * @param givenUpShardsByDay those that cannot be backed up, since the operator has accepted their loss
      * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
      *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
      * @param catalogue the name of the catalogue's file; null if none was ever stored
@@ -44,11 +45,16 @@ public interface DayBackups {
             List<LocalDate> days,
             Map<LocalDate, Integer> counterShardsByDay,
             Map<LocalDate, String> releasesByDay,
+            Map<LocalDate, List<Integer>> givenUpShardsByDay,
             @Nullable String controller,
             @Nullable String catalogue) {
         /** For a day that is not listed, the fewest that it can have. */
         public int counterShardsOf(LocalDate day) {
             return counterShardsByDay.getOrDefault(day, counterShards);
+        }
+
+        public List<Integer> givenUpShardsOf(LocalDate day) {
+            return givenUpShardsByDay.getOrDefault(day, List.of());
         }
     }
 

@@ -93,8 +93,9 @@ public record NodeReport(
      * @param sums for the same minutes, the sum of the rows that it counted
      * @param durableMinute a restart would resume after this minute
      * @param current it matches the view's publication
-     * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
-     * @param holdsRemnants it has a damaged file of such a day, whose sound parts are still read
+     * @param lackedDays the retained closed days that it does not hold, apart from those that were given up
+     * @param foundDays those that were given up, and of which it has checked a sound archive
+     * @param holdsRemnants it has a damaged file of a retained day, whose sound parts are still read
      * @param holdsUnknownDay it has a closed day of which the view has no release, as after a lost controller
      * @param lacksDisk the disk has no room for a file that it needs from another copy
      * @param trouble why the copy cannot work, in words for the operator
@@ -108,13 +109,14 @@ public record NodeReport(
             List<Long> sums,
             int durableMinute,
             boolean current,
-            long lackedDays,
+            DayRuns lackedDays,
+            DayRuns foundDays,
             boolean holdsRemnants,
             boolean holdsUnknownDay,
             boolean lacksDisk,
             @Nullable String trouble) {
         public boolean complete() {
-            return current && lackedDays == 0;
+            return current && lackedDays.equals(DayRuns.NONE);
         }
     }
 

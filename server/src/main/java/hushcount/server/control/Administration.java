@@ -202,7 +202,9 @@ record Administration(
         if (!old.draining().contains(node) || nodeReports.up(node)) {
             throw new Refusal(409, "Only a node that is down and being drained can be given up.");
         }
-        return new Decision(state.with(old.withRemoved(plus(old.removed(), node))), "give-up " + node, answer);
+        ControllerState without = state.with(old.withRemoved(plus(old.removed(), node)));
+        return new Decision(
+                new GivenUpShards(without, nodeReports).accept(shard -> shard.heldBy(node)), "give-up " + node, answer);
     }
 
     private Decision giveUpDays() {
@@ -210,9 +212,11 @@ record Administration(
             throw new Refusal(409, "The cluster is halted. Abandon the day and restore what you can first.");
         }
         Map<String, Boolean> answer = Map.of("given_up", true);
-        return state.schedule().lost().equals(LostDays.NONE)
-                ? unchanged(answer)
-                : new Decision(state.with(state.schedule().withLostDaysGivenUp()), "give-up-days", answer);
+        ControllerState next = new GivenUpShards(state, nodeReports).accept(_ -> true);
+        if (!next.schedule().lost().equals(LostDays.NONE)) {
+            next = next.with(next.schedule().withLostDaysGivenUp());
+        }
+        return next.equals(state) ? unchanged(answer) : new Decision(next, "give-up-days", answer);
     }
 
     private Decision declareLost(int id, String survivor) {

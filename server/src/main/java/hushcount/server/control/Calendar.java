@@ -107,7 +107,8 @@ final class Calendar {
                 counterShards,
                 0,
                 false,
-                null);
+                null,
+                List.of());
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
         return grown.with(old.withDays(old.firstMinute(), days));
     }

@@ -103,6 +103,7 @@ final class ControllerLeader {
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
+        log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
         if (now.isPresent()) {
             log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong())));

@@ -236,7 +236,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .anyMatch(node -> !nodeReports.up(node) && !state.isGivenUp(node));
         String remedy = mayBeOnSilentNode
                 ? "bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`"
-                : "only `hushcount admin restore` can bring them back";
+                : "only `hushcount admin restore` can bring them back; with no backup, `hushcount admin give-up-days` accepts the loss";
         return shards.stream()
                 .limit(1)
                 .map(first -> first + andMore(shards.size())

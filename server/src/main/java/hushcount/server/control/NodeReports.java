@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -256,12 +257,12 @@ final class NodeReports {
         if (shard >= topology.counters().size()) {
             return false;
         }
-        List<Long> lacks = topology.counters().get(shard).holders().stream()
+        List<DayRuns> lacks = topology.counters().get(shard).holders().stream()
                 .flatMap(node -> counter(node, shard).stream())
                 .map(CounterCopy::lackedDays)
                 .distinct()
                 .toList();
-        return lacks.size() == 1 && lacks.getFirst() != 0;
+        return lacks.size() == 1 && !lacks.getFirst().equals(DayRuns.NONE);
     }
 
     private static boolean isOutOfService(LedgerCopy copy) {

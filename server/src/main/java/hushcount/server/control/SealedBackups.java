@@ -81,6 +81,7 @@ public final class SealedBackups implements DayBackups {
         View view = await(controller.freshView());
         Map<LocalDate, Integer> shardsByDay = new TreeMap<>();
         Map<LocalDate, String> releasesByDay = new TreeMap<>();
+        Map<LocalDate, List<Integer>> givenUpByDay = new TreeMap<>();
         for (Day day : view.schedule().days()) {
             Publication closing = day.closing();
             if (closing != null) {
@@ -88,6 +89,9 @@ public final class SealedBackups implements DayBackups {
                 shardsByDay.put(date, day.counterShards());
                 // Backups keep this, so it must stay the same in later releases.
                 releasesByDay.put(date, Token.hash(closing.minute() + " " + closing.digests()));
+                if (!day.givenUpShards().isEmpty()) {
+                    givenUpByDay.put(date, day.givenUpShards());
+                }
             }
         }
         return new Contents(
@@ -96,6 +100,7 @@ public final class SealedBackups implements DayBackups {
                 List.copyOf(shardsByDay.keySet()),
                 shardsByDay,
                 releasesByDay,
+                givenUpByDay,
                 view.progress().halted()
                         ? null
                         : controllerFile(view.topology().origin().firstMinute()),

@@ -185,7 +185,7 @@ public final class CounterService implements AutoCloseable {
 
     private long missingDays(ShardStore store) {
         View view = views.current();
-        return view == null ? 0 : store.missingDays(view).size();
+        return view == null ? 0 : store.lackedDays(view).size();
     }
 
     private long unarchivedDays(ShardStore store) {

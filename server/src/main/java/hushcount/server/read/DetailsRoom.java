@@ -8,31 +8,26 @@ final class DetailsRoom {
     /** Parquet gathers rows in groups of 4 MiB, in buffers that double. */
     private static final long MOST_GATHERED_BYTES = 8 << 20;
 
+    /** Narrower rows claim nothing: a refusal in mid-answer cuts it off, and a hundred of them fit a read's free first step. */
+    private static final int ORDINARY_CHARACTERS = 4096;
+
     private final Room room;
-    private final long mostGathered;
     private long widest;
     private long total;
     private long claimed;
 
-    private DetailsRoom(Room room, long mostGathered) {
+    DetailsRoom(Room room) {
         this.room = room;
-        this.mostGathered = mostGathered;
-    }
-
-    static DetailsRoom ofAnswer(Room room) {
-        return new DetailsRoom(room, MOST_GATHERED_BYTES);
-    }
-
-    /** A download has the room for a group of rows from its start. */
-    static DetailsRoom ofDownload(Room room) {
-        return new DetailsRoom(room, 0);
     }
 
     /** Before the next row's details are joined. */
     void makeRoomFor(long characters) {
+        if (characters <= ORDINARY_CHARACTERS) {
+            return;
+        }
         widest = Math.max(widest, characters);
         total += characters;
-        long needed = BYTES_PER_CHARACTER * widest + Math.min(2 * total, mostGathered);
+        long needed = BYTES_PER_CHARACTER * widest + Math.min(2 * total, MOST_GATHERED_BYTES);
         if (needed > claimed) {
             room.reserve(needed - claimed);
             claimed = needed;

@@ -72,13 +72,14 @@ public final class Listings {
                 filter,
                 minuteInRows ? Set.of(Extra.MINUTE) : Set.of(),
                 StreamSupport.stream(pages, false),
-                DetailsRoom.ofDownload(room));
+                // A download has its room from the start, and a refusal would end its stream.
+ new DetailsRoom(Room.UNLIMITED));
     }
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n));
-        return table(new Stop(release, null), filter, Set.of(), readings.stream(), DetailsRoom.ofAnswer(room));
+        return table(new Stop(release, null), filter, Set.of(), readings.stream(), new DetailsRoom(room));
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
@@ -86,7 +87,7 @@ public final class Listings {
         Stream<Reading> readings = period.spansDays()
                 ? risersOverDays(new Stop(period), selection, filter, n)
                 : readings(release, period, () -> largest(period.spans().getFirst(), filter, n)).stream();
-        return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings, DetailsRoom.ofAnswer(room));
+        return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings, new DetailsRoom(room));
     }
 
     /**
@@ -154,7 +155,7 @@ public final class Listings {
                                 .limit(n)
                                 .map(group -> group.getValue().cells(group.getKey())),
                         layout.counted()),
-                DetailsRoom.ofAnswer(room));
+                new DetailsRoom(room));
     }
 
     /** The keys that are listed at the end of a stop, or of any of its days. */

@@ -162,6 +162,6 @@ public final class LookUps {
     }
 
     private Table withDetails(Table table) {
-        return details.addTo(table, DetailsRoom.ofAnswer(room));
+        return details.addTo(table, new DetailsRoom(room));
     }
 }

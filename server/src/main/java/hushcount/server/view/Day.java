@@ -1,9 +1,12 @@
 package hushcount.server.view;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.privacy.DayPlan;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     stored formats 1 and 2, a {@link View} puts it in.
  * @param closed whether the day has ended, whole or abandoned
  * @param closing the last publication of a closed day; null while it is open, or if it was abandoned before its first
+ * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
  */
 public record Day(
         DayPlan plan,
@@ -25,9 +29,11 @@ public record Day(
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int firstMinute,
         boolean closed,
-        @Nullable Publication closing) {
+        @Nullable Publication closing,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> givenUpShards) {
     public Day {
         counterShards = closing == null ? counterShards : closing.digests().size();
+        givenUpShards = Objects.requireNonNullElse(givenUpShards, List.of());
     }
 
     /** One that lets no day expire. */
@@ -38,7 +44,7 @@ public record Day(
             int counterShards,
             boolean closed,
             @Nullable Publication closing) {
-        this(plan, lateness, earliness, 0, counterShards, 0, closed, closing);
+        this(plan, lateness, earliness, 0, counterShards, 0, closed, closing, List.of());
     }
 
     /** One that also uses every counter shard. */
@@ -47,11 +53,15 @@ public record Day(
     }
 
     public Day closedWith(@Nullable Publication last) {
-        return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, true, last);
+        return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, true, last, givenUpShards);
     }
 
     public Day beginningAt(int minute) {
-        return new Day(plan, lateness, earliness, retentionDays, counterShards, minute, closed, closing);
+        return new Day(plan, lateness, earliness, retentionDays, counterShards, minute, closed, closing, givenUpShards);
+    }
+
+    public Day withGivenUp(List<Integer> shards) {
+        return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, closed, closing, shards);
     }
 
     boolean isComplete() {
@@ -68,7 +78,8 @@ public record Day(
                 counterShards == 0 ? shards : counterShards,
                 firstMinute == 0 ? first : firstMinute,
                 closed,
-                closing);
+                closing,
+                givenUpShards);
     }
 
     public int number() {

@@ -8,6 +8,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -272,6 +273,9 @@ final class PaperCluster {
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {
         int next = state.progress().nextMinute();
+        DayRuns firstDay = DayRuns.of(List.of(Minutes.day(FIRST_MINUTE)));
+        boolean givenUp = state.schedule().day(Minutes.day(FIRST_MINUTE)).stream()
+                .anyMatch(day -> day.givenUpShards().contains(shard));
         return new CounterCopy(
                 shard,
                 state.topology().origin().firstMinute(),
@@ -281,7 +285,8 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::sum).toList(),
                 stuckAt.getOrDefault(node, state.progress().firstUnagreedMinute() - 1 - unsavedMinutes),
                 (!restarted || unsavedMinutes == 0) && !neverArriving.contains(node),
-                lacking.contains(shard) ? 1 : 0,
+                lacking.contains(shard) && !givenUp ? firstDay : DayRuns.NONE,
+                !lacking.contains(shard) && givenUp ? firstDay : DayRuns.NONE,
                 lacking.contains(shard) && withRemnants.contains(node),
                 withUnknownDay.contains(node),
                 lackingDisk.contains(node),

@@ -75,13 +75,26 @@ class LargeReadTest extends WithStagedNode {
                         .status())
                 .isEqualTo(200);
 
-        Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
-        Table row = new LookUps(
-                        Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), room)
-                .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
+        assertThat(lookUpHit().rows().toList()).hasSize(1);
+        assertThat(reserved.get()).isGreaterThan(4 * 900 * 1000);
+    }
+
+    @Test
+    void ordinaryDetailsClaimNothingWhileTheAnswerIsWritten() throws Exception {
+        assertThat(node.post("operator", "/v1/catalogue", "text/csv", "track,title\nhit," + "x".repeat(900))
+                        .status())
+                .isEqualTo(200);
+        Table row = lookUpHit();
+        long beforeWriting = reserved.get();
 
         assertThat(row.rows().toList()).hasSize(1);
-        assertThat(reserved.get()).isGreaterThan(4 * 900 * 1000);
+        assertThat(reserved).hasValue(beforeWriting);
+    }
+
+    private Table lookUpHit() {
+        Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
+        return new LookUps(Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), room)
+                .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }
 
     /** Each key is in a region of its own, so each needs tallies and an estimator on both days. */

@@ -15,7 +15,14 @@ final class StagedBackups implements DayBackups {
     public Contents contents() {
         LocalDate day = LocalDate.of(2026, 3, 5);
         return new Contents(
-                "staged", 1, List.of(day), Map.of(day, 1), Map.of(day, "staged"), "2026-03-05T0000.controller", null);
+                "staged",
+                1,
+                List.of(day),
+                Map.of(day, 1),
+                Map.of(day, "staged"),
+                Map.of(),
+                "2026-03-05T0000.controller",
+                null);
     }
 
     @Override

@@ -3,6 +3,7 @@ package hushcount.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
+import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.identity.NodeAddress;
@@ -25,7 +26,7 @@ class ReadinessTest extends StagedViews implements Clock {
     private long nanos;
     private long fetchedBytes;
     private boolean loading;
-    private long lackedDays = 1;
+    private DayRuns lackedDays = DayRuns.of(List.of(1));
     private final Readiness readiness =
             new Readiness(this, "n1", this, () -> true, this::report, () -> fetchedBytes, () -> loading);
 
@@ -45,7 +46,7 @@ class ReadinessTest extends StagedViews implements Clock {
             fetchedBytes++;
             assertThat(isReadyAfter(Duration.ofSeconds(20))).isFalse();
         }
-        lackedDays = 0;
+        lackedDays = DayRuns.NONE;
         assertThat(isReadyAfter(Duration.ZERO)).isTrue();
     }
 
@@ -67,7 +68,7 @@ class ReadinessTest extends StagedViews implements Clock {
 
     @Test
     void itIsNotReadyWhileItsViewIsTooOldToLetAnybodyIn() {
-        lackedDays = 0;
+        lackedDays = DayRuns.NONE;
         setAge(Duration.ofSeconds(59));
         assertThat(isReadyAfter(Duration.ZERO)).isTrue();
         setAge(Duration.ofSeconds(61));
@@ -83,7 +84,7 @@ class ReadinessTest extends StagedViews implements Clock {
 
     private NodeReport report() {
         CounterCopy copy = new CounterCopy(
-                0, 1, 1, List.of(), List.of(), List.of(), 0, true, lackedDays, false, false, false, null);
+                0, 1, 1, List.of(), List.of(), List.of(), 0, true, lackedDays, DayRuns.NONE, false, false, false, null);
         return new NodeReport(
                 "n1",
                 "",

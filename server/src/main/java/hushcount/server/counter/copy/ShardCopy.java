@@ -1,6 +1,7 @@
 package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
+import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.copy.Recovery.Start;
@@ -188,7 +189,8 @@ public final class ShardCopy {
                 counting == null ? List.of() : counting.get(tally -> tally.rowSums(next, stamps.size())),
                 durableMinute(),
                 current,
-                missing.stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),
+                DayRuns.of(store.lackedDays(view)),
+                DayRuns.of(store.foundDays(view)),
                 missing.stream().anyMatch(store::isDamaged),
                 store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
                         .anyMatch(day -> view.newestOf(day).isEmpty()),

@@ -26,7 +26,7 @@ public record ShardDirectory(Path root) {
 
     /** Of two logs that could not be used, the longer stays. */
     void setLogAside(int day) throws IOException {
-        if (!Files.exists(logSetAside(day)) || Files.size(logSetAside(day)) < Files.size(log(day))) {
+        if (Files.notExists(logSetAside(day)) || Files.size(logSetAside(day)) < Files.size(log(day))) {
             Directories.move(log(day), logSetAside(day));
         }
     }

@@ -15,6 +15,7 @@ import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +60,9 @@ public final class ShardStore implements AutoCloseable {
     private final Map<Integer, End> archivedEnds = new ConcurrentHashMap<>();
 
     private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
+    /** The days whose archives this process has read whole. A restart forgets which are damaged. */
+    private final Set<Integer> checked = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable String saveFailure;
     private volatile boolean lacksDisk;
     private volatile boolean closed;
@@ -198,6 +203,7 @@ public final class ShardStore implements AutoCloseable {
 
     /** An error in reading may pass, and an operator may put a sound file back. */
     void noteSoundArchive(int day) {
+        checked.add(day);
         if (damaged.remove(day)) {
             openArchives.forget(directory.archive(day));
         }
@@ -223,6 +229,26 @@ public final class ShardStore implements AutoCloseable {
                 .map(closing -> Minutes.day(closing.minute()))
                 .filter(day -> damaged.contains(day) || !(archived.contains(day) || isWholeInMemory(day, view)))
                 .toList();
+    }
+
+    /** The missing days that were not given up. */
+    public List<Integer> lackedDays(View view) {
+        Set<Integer> givenUp = givenUpDays(view);
+        return missingDays(view).stream().filter(day -> !givenUp.contains(day)).toList();
+    }
+
+    /** The days that were given up, and that are here after all. */
+    List<Integer> foundDays(View view) {
+        return givenUpDays(view).stream()
+                .filter(day -> checked.contains(day) && !damaged.contains(day))
+                .toList();
+    }
+
+    private Set<Integer> givenUpDays(View view) {
+        return view.schedule().days().stream()
+                .filter(day -> day.givenUpShards().contains(shard))
+                .map(Day::number)
+                .collect(Collectors.toSet());
     }
 
     /** The last releases of the days whose archives are neither known to reach them, nor known to be damaged. */
@@ -371,6 +397,7 @@ public final class ShardStore implements AutoCloseable {
         archivedEnds.put(day, end);
         openArchives.forget(directory.archive(day));
         archived.add(day);
+        checked.add(day);
         drop(day);
     }
 
@@ -381,6 +408,7 @@ public final class ShardStore implements AutoCloseable {
         for (int day : days.headSet(firstRetainedDay)) {
             archived.remove(day);
             archivedEnds.remove(day);
+            checked.remove(day);
             drop(day);
             openArchives.forget(directory.archive(day));
             directory.deleteDay(day);

@@ -26,7 +26,7 @@ final class UnusedLogs {
     /** Saves a day, without harm to a log that it was not loaded from. */
     void save(LiveDay day, View view) throws IOException {
         int number = day.identity().day();
-        if (day.saved() == null && day.hasUnsavedRelease(view) && Files.isRegularFile(directory.log(number))) {
+        if (day.saved() == null && day.hasUnsavedRelease(view) && mayHoldLog(number)) {
             directory.setLogAside(number);
             setAside.add(number);
         }
@@ -53,6 +53,11 @@ final class UnusedLogs {
         return files.stream()
                 .filter(file -> reachesPast(file, store, view, day, pastMinute))
                 .findFirst();
+    }
+
+    /** True too if the disk does not say. */
+    private boolean mayHoldLog(int day) {
+        return !Files.notExists(directory.log(day)) && !Files.isDirectory(directory.log(day));
     }
 
     private static boolean reachesPast(Path file, ShardStore store, View view, int day, int minute) {

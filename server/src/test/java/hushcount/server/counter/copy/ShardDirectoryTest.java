@@ -40,7 +40,7 @@ class ShardDirectoryTest {
         ShardDirectory shard = new ShardDirectory(Files.createDirectory(root.resolve("0")));
         Files.createFile(shard.archive(12));
         DayPlan plan = new DayPlan(12, Calibration.of(Settings.DEFAULT.privacy()), new DaySecret("0".repeat(64)));
-        Day day = new Day(plan, Duration.ZERO, Duration.ZERO, 0, 1, 0, false, null);
+        Day day = new Day(plan, Duration.ZERO, Duration.ZERO, 0, 1, 0, false, null, List.of());
         Schedule closed =
                 lacking(12, 0).withDays(0, List.of(day.closedWith(new Publication(Minutes.lastOf(12), List.of(0L)))));
 
