@@ -4,6 +4,9 @@ import static hushcount.server.raft.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,6 +78,23 @@ class FoldTest {
         group.start(leader);
         group.assertNothingLost();
         assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+    }
+
+    /** The restart gate asks through the third in this case. */
+    @Test
+    @KnownBug(ids = "H79", shownBy = "a leader beside one cut link")
+    void foldsThatRestartBesideOneCutLinkGoOn() {
+        fold(leader, follower, laggard);
+        group.stopAll();
+        Set<String> apart = Set.of(leader, laggard);
+        group.network.cut((from, to) -> !from.equals(to) && apart.contains(from) && apart.contains(to));
+        group.startAll();
+
+        assertThat(Eventually.holdsWithin(
+                        TestGroup.TUNING.electionTimeout().multipliedBy(60),
+                        () -> group.currentLeader().isPresent()))
+                .as("a leader beside one cut link")
+                .isTrue();
     }
 
     @Test

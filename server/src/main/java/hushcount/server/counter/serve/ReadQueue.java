@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  *   <li>keeping up: requests are done as they came;
  *   <li>behind, while one has waited {@link ClusterRead#PATIENCE}: the highest rank goes first, and a request is refused once
  *       it has had no thread for half of its time;
- *   <li>overloaded, for a while after such a refusal: the same, but after a twentieth of its time. These refusals do not
+ *   <li>overloaded, for a while after such a refusal, or until none waits: the same, but after a twentieth of its time. These refusals do not
  *       prolong it, or a load that the node could bear would keep it so.
  * </ul>
  *
@@ -121,6 +121,7 @@ final class ReadQueue {
             }
         }
         freeThreads++;
+        overloadedUntilNanos = clock.nanoTime();
         return () -> {};
     }
 

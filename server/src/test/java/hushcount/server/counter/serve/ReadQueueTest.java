@@ -55,7 +55,21 @@ class ReadQueueTest implements Clock {
     void readsKeepTheirOrderWhileTheNodesKeepUp() {
         offer(2, 0, 1, read -> read);
         pass(TIMEOUT.toNanos());
+        offer(2, 0, 1, read -> -read);
+        pass(TIMEOUT.toNanos());
 
+        assertThat(answered).containsExactly(0, 1, 0, 1);
+    }
+
+    @Test
+    void anOverloadIsOverOnceNoReadWaits() {
+        offer(6, 0, 1, read -> read);
+        pass(TIMEOUT.toNanos());
+        assertThat(refusedAfterNanos).isNotEmpty();
+
+        answered.clear();
+        offer(2, 0, 1, read -> read);
+        pass(9 * SECOND);
         assertThat(answered).containsExactly(0, 1);
     }
 
