@@ -243,7 +243,7 @@ A model that had not written them read the changes for N20 to `FoundingTest`, `W
 `BacklogTest.ofTwoLoadsTheMuchShorterIsUrgent` failed on a busy machine, where the second node's snapshot was 73 entries behind, against the preferred leader's 106, which count half. The product chose rightly.
 The test now brings about what it assumed: the first node's log holds every entry, and the second has a snapshot of them all. Its assertions and limits are the same.
 
-The disks of `LedgerMachineTest.atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom` and `IdArchiveTest.twoLoadsDoNotCountOnTheSameDisk` stand at the floor, where they stood at the reserve ([H42](bugs/H42.md)). Their assertions are the same. They have had no second reader.
+The disks of `LedgerMachineTest.atTheDisksFloorIdsCountAsMemoryUntilThereIsRoom` and `IdArchiveTest.twoLoadsDoNotCountOnTheSameDisk` stand at the floor, where they stood at the reserve ([H42](bugs/H42.md)). Their assertions are the same.
 
 ## An election in mid-move
 
@@ -279,3 +279,21 @@ None of these has had a second reader.
 | `StarvedGroupTest` ([H18](bugs/H18.md)) | **Weaker in one way:** it demanded that the first leader outlasts a sudden silence of five time-outs. That cannot be told from a cut, after which a calm group must fail over at once. It now demands that the first leader to acknowledge a write during the same slowness stays for the same 50 time-outs, confirms a read, and loses nothing. |
 | `ReplicationTest.aFullQueueRefusesBatchesButNotSeals` | It failed 13 times in 80 on one busy core, where pauses of the test's own process, such as 0.49 s of garbage collection, outlasted the time-out of 0.4 s and took the lead. It now has a sole member, and the same assertions. A new test has three members commit the same entries. |
 | `SoakTest` with two members | It expected every gate to open, but a restarted pair with retired files waits by design ([L16](bugs/L16.md)). Only if it has just rolled that member back, and the other gives exactly that reason, it now empties the member. All later checks are the same. |
+
+## Second readings of the later changes
+
+Models that had not written the changes read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `StarvedGroupTest` | **Weaker** as listed, and the old one was wrong. It does not check that the time-outs shrink again. |
+| `ReplicationTest`, a full queue | As strict on the queue, and the old one was wrong. The new case of three members tries again until it passes, which is **slightly weaker**. |
+| `SoakTest` | As strict on loss, and the old one was wrong. **Weaker** for pairs on going on unasked, and it takes the gate's word. |
+| `ReadQueueTest` | Stricter on overload. Its test of order had lost falling ranks, which are back. No test holds that two requests draw different lots. |
+| `IngestTest` | As strict; the old case demanded R41. |
+| `EstimateErrorsTest` | As strict or stricter. Its cases of regions and sums passed with every estimate null, and now demand values on ordinary days. |
+| `Drill.send` | Still **slightly weaker** than in 2.0.0, with reason. |
+| `GateTest`, `DamageTest`, `ProposerTest`, `Cli`, `LongReplayIT`, `LedgerMachineTest`, `IdArchiveTest`, `BacklogTest` | As strict or stricter. |
+| `WithholdingIT`, `ControllerLeaderTest`, `NodeOrdersIT`, `AuditingTest` | As strict or stricter. |
+
+`Faketime` now deletes what a killed process of the same id has left in shared memory, which had kept two tests' nodes from starting.

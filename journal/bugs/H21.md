@@ -36,6 +36,8 @@ A full queue gives up its lowest rank, where it refused the newcomer. The planne
 | Answered | 0 | 41 |
 | Refused | 572, after 20 s | 1,483, after 3.1 s in the median and 12 s at most |
 
-**Cost.** A read that waited 10 to 20 s for its turn was answered, and may now be refused. For 30 s after an overload, so may one that waits a second at each copy. A download or stream that draws a low lot can break off.
+**Cost.** A read that waited 10 to 20 s for its turn was answered, and may now be refused. For up to 30 s after that, and while reads keep waiting, so may one that waits a second at each copy. A download or stream that draws a low lot can break off.
 
 **Tests.** `ReadQueueTest`, and `WideReadTest` for the rank and the refusal.
+
+**After a pause.** A model that tested the fix showed a lone node refusing ordinary reads for 30 s after one pause or burst. An overload now ends as soon as no read waits. **Test:** `ReadQueueTest.anOverloadIsOverOnceNoReadWaits`.

@@ -13,3 +13,5 @@
 **Rejected.** Keeping the old release as a second proof: repair, moves and backups would each have to know two kinds of archive.
 
 **Tests.** `WithholdingIT.anInterruptedOrDamagedRestoreLeavesTheShorterDayReadable`, `ClosedDayTest.aDayGetsItsLaterEndOnlyOnceEveryShardHasIt`.
+
+**Left.** A model that tested the fix showed that the day's end moves as soon as one node has each longer archive. For some seconds the day then has one copy of many shards: with that node killed at once, its minutes gave 503 until it was back. The backup still has them. There is no test of this.

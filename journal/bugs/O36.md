@@ -10,6 +10,6 @@
 
 **Rejected.** Sparing the day unasked. The lost cluster may have run on beside this one, and no backup need show that, so the day's budget could be spent twice. Without a date, `abandon-day` still ends today.
 
-**Cost.** None. The budget still lists the spared day as unrecorded.
+**Cost.** None. The budget lists the spared day as unrecorded, unless the last backup already had its plan.
 
 **Tests.** `TotalLossIT.aRestoreThatEndsAfterMidnightDoesNotCostTheNewDay`, and in `ControllerBackupTest`, `aRestoreThatEndsAfterMidnightSparesTheNewDayAtTheOperatorsWord` and `noDayIsSparedThatMayHaveBeenBegun`.

@@ -268,10 +268,10 @@ class EstimateErrorsTest {
             List<Track> keys = day.manyPlayedOnly(100, hour, hour + 3, share);
             return minutes().mapToObj(minute -> sum(keys, minute));
         });
- assertHold("the sum", sums);
- if (events < 100) {
- assertMostlyShown(sums.stream().filter(sum -> sum.raw() > 0).toList());
- }
+        assertHold("the sum", sums);
+        if (events < 100) {
+            assertMostlyShown(sums.stream().filter(sum -> sum.raw() > 0).toList());
+        }
     }
 
     @ParameterizedTest

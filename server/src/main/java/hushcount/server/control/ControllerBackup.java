@@ -122,11 +122,14 @@ record ControllerBackup(
         Schedule old = state.schedule();
         int own = Minutes.day(old.firstMinute());
         int first = spending.stream().mapToInt(Spending::firstDay).min().orElse(own);
-        if (first >= Minutes.day(old.firstPossibleMinute())) {
+        // The lost cluster may have run on while this one waited.
+        int end = state.progress().holds(Progress.Hold.UNBEGUN) ? Math.max(own, takenDay()) : own;
+        if (first >= Minutes.day(old.firstPossibleMinute()) && end == own) {
             return state;
         }
         int firstRetained = Math.max(old.firstRetainedDay(), Math.min(own, Retention.firstAdmittedDay(state)));
-        return state.with(old.with(old.lost().and(LostDays.between(first, own))).retainingFrom(firstRetained));
+        return state.with(old.with(old.lost().and(LostDays.between(Math.min(first, own), end)))
+                .retainingFrom(firstRetained));
     }
 
     private Policy mergedPolicy(ControllerState state) {

@@ -73,7 +73,7 @@ public final class Listings {
                 minuteInRows ? Set.of(Extra.MINUTE) : Set.of(),
                 StreamSupport.stream(pages, false),
                 // A download has its room from the start, and a refusal would end its stream.
- new DetailsRoom(Room.UNLIMITED));
+                new DetailsRoom(Room.UNLIMITED));
     }
 
     public Table top(Release release, Selection selection, int n) {

@@ -23,6 +23,7 @@ import hushcount.server.view.Day;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.server.view.StagedViews;
+import hushcount.server.view.View;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -104,6 +105,20 @@ class ControllerBackupTest {
         assertThatThrownBy(() -> abandonNaming(0)).hasMessageContaining("Only today");
         abandonNaming(1);
         assertThat(cluster.state.progress().nextMinute()).isEqualTo(Minutes.firstOf(DAY + 2));
+    }
+
+    @Test
+    void theDaysThatTheLostClusterRanBesideTheNewOneStayInDoubt() {
+        runUntilNoonOf(3);
+        ControllerBackup backup = backUp();
+        recreateFromCopiesAtNoonOf(1);
+        now = noonOf(3);
+        restore(backup);
+        List<Integer> minutes = List.of(Minutes.firstOf(DAY + 1), Minutes.lastOf(DAY + 1), Minutes.firstOf(DAY + 2));
+        assertThat(minutes).map(cluster.state.view()::standing).containsOnly(View.Unreadable.UNKNOWN);
+
+        abandonNaming(3);
+        assertThat(minutes).map(cluster.state.view()::standing).containsOnly(View.Unreadable.UNKNOWN);
     }
 
     @Test

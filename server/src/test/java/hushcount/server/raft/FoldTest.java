@@ -4,7 +4,6 @@ import static hushcount.server.raft.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
