@@ -297,3 +297,5 @@ Models that had not written the changes read them, and ran nothing.
 | `WithholdingIT`, `ControllerLeaderTest`, `NodeOrdersIT`, `AuditingTest` | As strict or stricter. |
 
 `Faketime` now deletes what a killed process of the same id has left in shared memory, which had kept two tests' nodes from starting.
+
+`PlannerTest` demanded that `status` still asks for a restore after `give-up`, which was part of [O37](bugs/O37.md). It now demands that exactly the lost shards are on record, and that `status` asks for neither.

@@ -1,4 +1,4 @@
-# A64: days that a lost cluster ran beside the new one were called abandoned
+# A64: days that a lost cluster ran beside the new one were called abandoned (partly fixed)
 
 **Found by** a model that tested the fixes of [A61](A61.md) and [O36](O36.md), and had not written them.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A restore put only the days before the new cluster's first in doubt.
 
-**Fix.** A cluster that has not begun doubts all days before the backup's. If the lost cluster itself began on the new one's first day, its minutes before that start are still called never published.
+**Fix.** A cluster that has not begun doubts all days before the backup's. If the lost cluster itself began on the new one's first day, its minutes before that start are still called never published. The finder's script has that case, and still shows it.
 
 **Test.** `ControllerBackupTest.theDaysThatTheLostClusterRanBesideTheNewOneStayInDoubt`.

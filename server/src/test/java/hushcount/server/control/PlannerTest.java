@@ -371,9 +371,10 @@ class PlannerTest {
         assertThat(cluster.state.topology().counters())
                 .allSatisfy(
                         placement -> assertThat(placement.holders()).hasSize(3).doesNotContainAnyElementsOf(lost));
-        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems().getFirst())
-                .contains("admin restore")
-                .doesNotContain("give-up");
+        assertThat(cluster.state.schedule().days().getFirst().givenUpShards())
+                .containsExactlyInAnyOrderElementsOf(shards);
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .noneMatch(problem -> problem.contains("admin restore") || problem.contains("give-up"));
     }
 
     @Test
