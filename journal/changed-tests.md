@@ -299,3 +299,4 @@ Models that had not written the changes read them, and ran nothing.
 `Faketime` now deletes what a killed process of the same id has left in shared memory, which had kept two tests' nodes from starting.
 
 `PlannerTest` demanded that `status` still asks for a restore after `give-up`, which was part of [O37](bugs/O37.md). It now demands that exactly the lost shards are on record, and that `status` asks for neither.
+A model that had not written it agreed that the old test was wrong, and found the new one stricter.

@@ -27,6 +27,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - After `abandon-day --no-backup`, `latest` and `/v1/privacy/budget` without `to` give 404. After a total loss the budget was once the plain sum, which is a bound but a loose one.
 - `abandon-day` without a date, given just before midnight to a cluster that has not begun, may spare the new day ([O36](bugs/O36.md)). A wrong day can leave no trace in the budget.
 - By reading, `rollbackTookWholeDays` takes an old total loss's unrecorded days for a later rollback's.
+- By reading, a move can drop the only copy of a shard that was given up and has just come back ([O37](bugs/O37.md)).
 - One new node once took 80 s to join.
 - A 2.0.0 day with a longer end and a damaged shard, beside a shorter sound one in `checked`, may not restore. Days that a lost cluster had erased before its retention was lifted may stay in doubt.
 - Not run: the systemd unit, and the alerts for disks, memory, clocks, halts and replicas under Prometheus.

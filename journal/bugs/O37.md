@@ -6,9 +6,12 @@
 
 **Cause.** The controller recorded only the node, and not which shards of which days had gone with it.
 
-**Fix.** `GivenUpShards` records them with the day, at `give-up` or `give-up-days`, but only if every member that is not given up has said that it lacks them. Backups, drains and the alert skip them.
+**Fix.** `GivenUpShards` records them with the day, at `give-up` or `give-up-days`, but only if every holder that is not given up has said that it lacks them. Backups, drains and the alert skip them.
 A shard comes off the record once a node has read a sound archive of it. Reads that need one still give 503.
 
 **Cost.** A day has one more optional field, and a node's report names the days that it lacks, where it had their hash.
 
 **Tests.** `GivenUpShardsTest`, two cases of `BackupFolderIT`, and `WithholdingIT.backupsSucceedOnceALostShardIsGivenUpAndTakeItWhenItReturns`.
+
+**Review.** A model that had not written it read the code. A silent newcomer with the only copy did not keep a shard off the record; it does now, without a test of its own. Two of its leads are left, both for a shard that was given up and then came back:
+a move that ends on stale reports could drop its only copy, and a backup's plan can put it on the record again.

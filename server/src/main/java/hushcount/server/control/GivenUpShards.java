@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * for those. One comes off the record as soon as a node has it again, so that moves keep it safe.
  */
 record GivenUpShards(ControllerState state, NodeReports nodeReports) {
-    /** Gives up what no holder has of the chosen shards. A silent member may have more, unless it is given up itself. */
+    /** Gives up what no holder has of the chosen shards. A silent holder may have more, unless it is given up itself. */
     ControllerState accept(Predicate<Placement> chosen) {
         List<Placement> placements = state.topology().counters();
         Map<Integer, List<CounterCopy>> known = IntStream.range(0, placements.size())
@@ -51,7 +51,7 @@ record GivenUpShards(ControllerState state, NodeReports nodeReports) {
     /** A copy that is still catching up may yet count a day that it lacks. */
     private boolean isAccountedFor(int shard) {
         return copies(shard).anyMatch(CounterCopy::current)
-                && state.topology().counters().get(shard).members().stream()
+                && state.topology().counters().get(shard).holders().stream()
                         .allMatch(node -> state.isGivenUp(node)
                                 || nodeReports
                                         .counter(node, shard)
