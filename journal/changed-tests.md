@@ -234,7 +234,8 @@ These scripts expected what the fixes rightly forbid. Their changed copies keep 
 | `RegionByRegionTest` | **Weaker:** measuring region by region finds 58.5% of a small day's useful share, where 60% was demanded. The test demands 55%, and the old limit stays as a known bug under T3. It has had no second reader. |
 
 `PlanAgainstReplayIT`'s replay outlasted the two minutes that any command had, on a machine at five times its cores' load. `replay` and `plan` were given thirty for a while.
-They have two again, as in 2.0.0, and `LongReplayIT` its first limit of twenty ([R43](bugs/R43.md)).
+They then had two again, as in 2.0.0, and `LongReplayIT` its first limit of twenty ([R43](bugs/R43.md)).
+That test then failed in the same way, and takes 112 s in all on a quiet machine, so `replay` alone now has ten minutes. A model that had not written this read it, and found that no test has lost a check that it was meant to make.
 
 A model that had not written them read the changes for N20 to `FoundingTest`, `WithholdingIT`, `StoredFormatsIT` and `ALL_DISKS_LOST`, and found them as strict or stricter.
 
@@ -300,3 +301,46 @@ Models that had not written the changes read them, and ran nothing.
 
 `PlannerTest` demanded that `status` still asks for a restore after `give-up`, which was part of [O37](bugs/O37.md). It now demands that exactly the lost shards are on record, and that `status` asks for neither.
 A model that had not written it agreed that the old test was wrong, and found the new one stricter.
+
+## Folds, restarts and estimates
+
+A model that had not written the changes read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `FaultDuringRestartTest`, the failing node restarts too | **Its workload is narrower,** and the old one was wrong for a passing test: the failing node could by chance hold the only newest entry, which is what is left of [H37](bugs/H37.md). Its wait had grown from 18 to 40 s, and is back. It is stricter on loss. |
+| `FoldSoakTest`, for `FoldTest`'s random case | Stricter. It had lost the check that a folded log holds no listener, which is back. |
+| `FoldTest`, one cut link | It demands a write and no loss, where the known bug asked for a leader. It waits 40 s for 18, which is **looser on time**. |
+| `EstimateErrorsTest` | As strict or stricter. The new cases of a tiny region, and one of a late day, pass if every estimate is null. |
+| `EnduranceIT`, `FoundingTest` | Stricter: the first searches all of `nodes/` again, and the second pins the halt's cause. |
+| The other changed tests | As strict. |
+
+The same reader agreed to the changes that [N6](bugs/N6.md), [N20](bugs/N20.md) and [H15](bugs/H15.md) made necessary in the finders' scripts. Each keeps its verdict. That of R15 has a narrower trigger, since it gives up the lost days before it exports.
+
+## Power cuts beside other mount namespaces
+
+`FaultsIT.theyHoldThroughPowerLossAndAHungDisk` failed once, in its harness: the volume still gave I/O errors after it was mounted again. A mount namespace that begins while a volume is mounted, as `bench/ordeals` makes one,
+keeps the file system that was shut down, and `mount` joins it for the same image. That was repeated by hand. `Volume.remount` now mounts a copy of the image, in which a synced file was present and an unsynced one gone. Faults, timing and checks are unchanged.
+A model that had not written the change read it, and found it as strict.
+
+## Moved copies, long rows and key files
+
+Models that had not written the changes read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `CounterCluster.agreed` | Stricter. It counted copies that had moved away, which the controller never does, and so `NewShardsTest` failed by chance. |
+| `TopicExportIT`, a row that is too large | As strict. It now exports only that track, since its cluster has others. |
+| `KeyFileIT` | As strict. It has two more rollups, and expects the refusal's new words ([A71](bugs/A71.md)). |
+
+The control of the finder's script `status-hides-the-node-left-on-1.0.0` upgrades a cluster before its first release, which halts since the fix of [N1](bugs/N1.md). With one release first, both it and the script pass, and a second reader agreed to that change.
+
+`TopicExportIT`'s cases for a topic that has lost records now demand a refusal and unchanged logs, since the repair is gone ([R51](bugs/R51.md)). A model that had not written them found them as strict for such topics, but narrower:
+none compared a resumed export of several partitions row by row, had a lost commit as the only damage, or checked the next run after all partitions had lost the same releases. Two new cases do.
+They put tracks into the shared cluster before `itStopsIfKafkaComesBackWithoutWhatItHadAcknowledged`, and a row makes Kafka create its deleted topic too early. So that case now exports `track=none`, and has no rows, as before.
+
+A model that had not written that change found it as strict: the steps and the check are the same. The failure was the test's own `createTopics`, which met the topic that Kafka had made for a row.
+It hid no loss. With real processes, 30 rows a release and two partitions, an export whose topic was deleted committed nothing to the new one, and failed with the same message after the producer's delivery timeout of two minutes.
+That message did leave out that an empty topic needs `--from`. It now says so, and the case checks that too.
+The same reader looked for other dependence on order or speed, and found one: a case that waits only 10 s for Kafka could be the first to use transactions, whose log Kafka then has to create. The class now uses them once at its start.
+No second reader has checked these two additions.

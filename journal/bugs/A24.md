@@ -18,6 +18,9 @@ The intervals of fixed caps are wider by up to 0.2 of the count where most is re
 
 **Left.** The values themselves are still too high, within their intervals.
 
-**Failed attempt.** Granting the points all that pacing could have refused left 40% of the readings just outside, and changed nothing on generated days, whose repeats cost more points.
+**Failed attempts.** Granting the points all that pacing could have refused left 40% of the readings just outside, and changed nothing on generated days, whose repeats cost more points.
+Making keys null once a fifth of all events lies on keys that cannot be named, not a half, hid the values that were 1.5 times too high. But it hid 57% of the right ones on a day without bots, where each listener plays a favourite eight times.
+The tallies cannot tell the two days apart ([A44](A44.md)).
 
 **Test.** `EstimateErrorsTest.someBotsLeaveTheOtherKeysInTheirIntervals`, and `someBotsLeaveTheOtherKeysInTheirIntervalsWhereActivityDoesNotShowThem`, which fails without the second part.
+`someBotsLeaveTheOtherKeysEstimatesWithinAQuarter` is expected to fail.

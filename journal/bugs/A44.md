@@ -12,4 +12,6 @@ As many events are refused, all still within the tallies' first tier, and refuse
 Whatever is right within 10% on one day is over twice off on the other, so null is the only true answer. This is an argument; the second day was not run.
 A model that had not written it agreed, provided that the loopers share a few tracks, and noted that a finer tier of the tallies could tell the days apart. That would change the budget's split, and was not tried.
 
+**Failed attempt.** Saturating only once four fifths of all events lie on keys that cannot be named changed nothing: 69% of the day's readings were shown either way. The lower end alone makes the rest null, and without it [A24](A24.md)'s intervals would miss again.
+
 **Test.** `EstimateErrorsTest.largeKeysAreShownWhereEveryoneRepeatsAFavourite` is expected to fail.

@@ -15,3 +15,9 @@ A model that tested the fix found that a sum still left out a key that was liste
 **Cost.** A program that reads risers or sums under that setting must expect a null change.
 
 **Tests.** `HiddenKeysTest`. The counters' reference, `Expect`, had the old omission built in, and now demands the row.
+
+## Several periods at once
+
+Another model that tested the reads found that a series of several periods, and movers, still left out a key that was unlisted on a period's last day: a movement of +800 read -200.
+A sum went by the key's rise to tell whether it had ever been listed, and only a read of one period keeps rises. Each reading now says so itself (`Reading.shownInPeriod`).
+**Test:** `norHasItsGroupAMovementFromAPeriodThatCrossedMidnight`.

@@ -1,4 +1,4 @@
-# A64: days that a lost cluster ran beside the new one were called abandoned (partly fixed)
+# A64: days that a lost cluster ran beside the new one were called abandoned
 
 **Found by** a model that tested the fixes of [A61](A61.md) and [O36](O36.md), and had not written them.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A restore put only the days before the new cluster's first in doubt.
 
-**Fix.** A cluster that has not begun doubts all days before the backup's. If the lost cluster itself began on the new one's first day, its minutes before that start are still called never published. The finder's script has that case, and still shows it.
+**Fix.** A cluster that has not begun doubts all days before the backup's, also if it has been given an earlier backup first.
+If the lost cluster began on the new one's first day, the history's first minute moves back to that start, or to midnight if the backup no longer shows it. On real processes such a minute gave 404 before, and gives 503 now, until its day is restored.
 
-**Test.** `ControllerBackupTest.theDaysThatTheLostClusterRanBesideTheNewOneStayInDoubt`.
+**Cost.** Where midnight stands in, the minutes before the true start give 503 until `give-up-days`.
+
+**Tests.** `ControllerBackupTest.theDaysThatTheLostClusterRanBesideTheNewOneStayInDoubt` and the two after it.

@@ -6,7 +6,7 @@
 
 **Cause.** The plan went in first, and moved the day's last release before any shard was known to be sound. The shorter archives no longer matched the only proof. An interrupted restore did the same.
 
-**Fix.** A longer archive holds the earlier release's digest too, so it can replace the shorter one while that is read. The controller refuses to move a day's end, with 424, until a node has seen that every shard has an archive which reaches the new one. `restore` then sends the shards, and the plan again.
+**Fix.** A longer archive holds the earlier release's digest too, so it can replace the shorter one while that is read. The controller refuses to move a day's end, with 424, until a node has seen that every shard has two archives which reach the new one. `restore` then sends the shards, and the plan again.
 
 **Cost.** The later minutes stay unreadable until every shard is in. Two more requests for such a day, and a read of each shard's headers.
 
@@ -14,4 +14,6 @@
 
 **Tests.** `WithholdingIT.anInterruptedOrDamagedRestoreLeavesTheShorterDayReadable`, `ClosedDayTest.aDayGetsItsLaterEndOnlyOnceEveryShardHasIt`.
 
-**Left.** A model that tested the fix showed that the day's end moves as soon as one node has each longer archive. For some seconds the day then has one copy of many shards: with that node killed at once, its minutes gave 503 until it was back. The backup still has them. There is no test of this.
+**Second fix.** A model that tested the first showed that the day's end moved as soon as one node had each longer archive. With that node killed right after the restore, 60 reads of 60 gave 503.
+Every restore now puts each shard on two of its holders, and the end moves only once two have it. On real processes no read then failed. `BackupsTest.oneHolderOfThreeIsNotEnoughForARestoreNorForALaterEnd` tests it.
+It costs a second copy's time for each shard, and a shard with two silent holders cannot be restored until one is back or replaced.

@@ -23,10 +23,22 @@ The time comes from most of a group's clocks, carried on by the monotonic clock 
 **What is left.**
 
 - A node that has had no controller since it started opens no ledger, and so erases nothing. Alone, it cannot erase on time without trusting its own clock: a restart after the horizon
-  looks the same as one before it with a clock that is ahead. Erasing late, by the log's last time plus the uptime, or by the clocks of other nodes that wait with it, is possible and was not built.
-- A copy does not fold a split that it has not applied, since the child's first state would be lost. Nor does it fold without the memory or the disk for it.
+  looks the same as one before it with a clock that is ahead. Erasing late was tried, as below.
+- A copy does not fold a split that it has not applied, unless its node has the child's state ([H89](H89.md)), since the child's first state would be lost. Nor does it fold without the memory or the disk for it.
+
+**An attempt that was not kept: erasing without a controller.** After 8.4 s without a view, a node folded its ledgers' files without opening them. Its time was that of most of the shard's clocks, or else the log's last time plus its uptime.
+On real processes a restarted node then erased, and not early although its clock was three days ahead. Four recoveries, run once each, gave counts within the noise. But:
+
+- It erased up to two days late, since a log without the next day's rules must assume the longest lateness. Each restart began the wait again, and a shard of one voter never erased.
+- A cluster whose nodes start some seconds apart after the horizon then goes through the folds' election, with all of its stalls. A model that tested it, and had not written it, stalled a shard in 3 of 3 cold starts after a split, which healed without the change.
+  With the fix of H89 that case healed in 2 of 2.
+- Nobody had tried a fold that races with the ledger's opening, or a kill during one. A fault there could lose acknowledged events on an ordinary start, which is worse than erasing late.
+
+From reading the code, a running node with an old view folds by the last lateness that it knows, even if that was raised meanwhile.
+
+The stalls that folds brought are [H79](H79.md) and [H89](H89.md).
 
 **Cost.** Nothing on an event's way. A folded copy comes back by copying a snapshot, where it would have taken entries. Folds that restart give counters no rows until the shard goes on.
 A shard that has folded stops if too few of its copies can fold, until they can or `declare-lost` names the fullest. A snapshot's label has one more field, in folds only.
 
-**Tests.** `LoneCopyErasureTest`, whose last case is the restart without a controller and is expected to fail; `FoldTest`, `HorizonTest`, and `LeaderlessErasureIT` on real processes.
+**Tests.** `LoneCopyErasureTest` and `LedgerMachineTest`, whose cases for the restart without a controller, the split and the memory are expected to fail (a full disk has none); `FoldTest`, `FoldSoakTest`, `HorizonTest`, and `LeaderlessErasureIT` on real processes.

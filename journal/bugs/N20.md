@@ -13,6 +13,6 @@ Letting the hold outlast the abandonment would have kept the old order, but `aba
 
 **Cost.** A second `admin restore`, since closed days can come back only after the abandonment.
 
-**The script of L9** runs `abandon-day` before any restore, which is now refused. Nobody else has yet agreed that it must change.
+**The script of L9** runs `abandon-day` before any restore, which is now refused. A model that had not written the fix [agreed to its change](../changed-tests.md).
 
 **Tests.** `FoundingTest.emptiedDisksWhoseWitnessesRememberStillTrustNoFirstToken` and `WithholdingIT`.

@@ -13,5 +13,6 @@ A shard comes off the record once a node has read a sound archive of it. Reads t
 
 **Tests.** `GivenUpShardsTest`, two cases of `BackupFolderIT`, and `WithholdingIT.backupsSucceedOnceALostShardIsGivenUpAndTakeItWhenItReturns`.
 
-**Review.** A model that had not written it read the code. A silent newcomer with the only copy did not keep a shard off the record; it does now, without a test of its own. Two of its leads are left, both for a shard that was given up and then came back:
-a move that ends on stale reports could drop its only copy, and a backup's plan can put it on the record again.
+**Review.** A model that had not written it read the code. A silent newcomer with the only copy did not keep a shard off the record; it does now (`GivenUpShardsTest.norWhatASilentNewcomerMayHave`).
+A move could drop a shard that had come back, which is [L93](L93.md). And a backup's plan carried the record, so a restore could give up a shard that had turned up since.
+Plans now leave it out (`ClosedDayTest.aBackupGivesUpNoShardThatMayHaveTurnedUpSince`). So after a total loss, the restore of a day that lacks a shard fails for that shard until `give-up-days` is run again.

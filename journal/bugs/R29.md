@@ -27,3 +27,6 @@ Three nodes ran on four cores of a busy machine, once each way, from a build tha
 
 **A second look** changed nothing. Every salt draws at least one Gaussian of its own, which has a weight in each later value, so no rearrangement that keeps the published bits can skip a salt.
 Fewer salts need a tag that outlives its leader. But the proof rests on a tag being only in one leader's memory: a logged one comes back with the disks, and one that is handed over covers no crash, and needs a new argument that only one history can use it.
+
+**A third look** was on paper only, and changed nothing. With the same bits, work can be saved only by keeping it, and the sums above are the way to do that.
+They are as secret as the noise, would be derived again at every load, and do nothing for a look-up of an unplayed key, which must take as long as a played one's.

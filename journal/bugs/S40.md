@@ -6,10 +6,15 @@
 
 **Cause.** A restore dropped the removed ids that were members again, as every first node is. A backup also knew nothing of drains that were under way.
 
-**Fix.** The restore drains such a member if as many nodes stay as the backup had. Otherwise the controller keeps it as revoked: `restore` and `status` name it, `status --wait` fails, and later backups carry it, until it is drained or replaced.
+**Fix.** The restore drains such members as long as three nodes stay. Otherwise the controller keeps it as revoked: `restore` and `status` name it, `status --wait` fails, and later backups carry it, until it is drained or replaced.
 
-**What is left.** The certificate works until the node has left. The cluster has started from that very certificate, so it cannot tell its node from a thief. Refusing it at once would stop a cluster whose first nodes had mostly been replaced, before the restore could end. Draining regardless would leave two copies, or too few nodes for the load.
+**What is left.** The certificate works until the node has left. The cluster has started from that very key, so no rule can accept its node and refuse a thief.
+A whole fix needs new keys before the first start, and peers that refuse an id's older certificates. That was not built.
 
-**Cost.** One more `replace` for each such node after a total loss.
+**Failed attempt.** The restore was made to drain every such member, and run in the controller's tests with three nodes. With one revoked it left two nodes, and with two it left one, and `status` showed no problem.
+One disk would then hold all that is acknowledged, which is worse. What was kept is that the drain no longer waits for as many nodes as the backup had.
 
-**Tests.** `ControllerBackupTest.aReplacedFirstNodeStaysRevokedThroughEveryLossUntilItHasLeftAgain` and `aRemovedNodeThatTheClusterCanDoWithoutIsDrainedByTheRestore`, `TotalLossIT.aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain`.
+**Cost.** After a total loss the cluster can shrink to three nodes until the operator adds more, and needs one `replace` for each such node that had to stay.
+
+**Tests.** `ControllerBackupTest.aReplacedFirstNodeStaysRevokedThroughEveryLossUntilItHasLeftAgain`, `aRemovedNodeThatTheClusterCanDoWithoutIsDrainedByTheRestore` and `soIsAReplacedOneAsLongAsThreeNodesStay`,
+and `TotalLossIT.aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain`. `aReplacedFirstNodeIsRefusedFromTheRestoreOn` shows what is left, and is marked `@KnownBug`.

@@ -5,7 +5,7 @@ package hushcount.privacy;
  * that holds them cannot send, log, sort by or branch on one. It is a column, so the type costs nothing for each count.
  */
 public final class ExactCounts {
-    /** From this many minutes on, deriving the noise of their whole span is cheaper than deriving each. */
+    /** From this many minutes on, deriving the noise of their whole span is cheaper than deriving each, unless they are sparse. */
     private static final int SERIES_MINUTES = 8;
 
     /** So it is for minutes this close together, such as a minute and its anchor. */
@@ -35,9 +35,9 @@ public final class ExactCounts {
         long[] published = new long[minutes.length];
         int first = minutes[0];
         int last = minutes[minutes.length - 1];
-        if (minutes.length < SERIES_MINUTES
-                && last - first >= SERIES_SPAN
-                && publisher.salts().count() < SERIES_SALTS) {
+        int salts = publisher.salts().count();
+        boolean sparse = minutes.length * (SERIES_SPAN + salts) < last - first;
+        if ((minutes.length < SERIES_MINUTES || sparse) && last - first >= SERIES_SPAN && salts < SERIES_SALTS) {
             for (int i = 0; i < minutes.length; i++) {
                 published[i] = publish(index + i, publisher, key, 0, key.length, minutes[i]);
             }

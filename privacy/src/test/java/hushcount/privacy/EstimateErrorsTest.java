@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.fixtures.KnownBug;
+import hushcount.privacy.SimulatedDay.Hours;
 import hushcount.privacy.SimulatedDay.Reading;
 import hushcount.privacy.SimulatedDay.Track;
 import java.util.List;
@@ -111,6 +112,16 @@ class EstimateErrorsTest {
         assertHold("its hours", read(days, day -> hours(day.playedOnly(0, 24, 0.01))));
         if (mostlyShown) {
             assertMostlyShown(totals);
+        }
+    }
+
+    /** The tallies cannot tell these bots from everyone's repeats, whose refusals do lie on all keys. */
+    @Test
+    @KnownBug(ids = "A24", shownBy = UNFLAGGED)
+    void someBotsLeaveTheOtherKeysEstimatesWithinAQuarter() {
+        Reading key = botDay(200, 1000).playedOnly(0, 24, 0.01, LAST);
+        if (!key.estimate().withheld()) {
+            assertThat(key.estimate().value()).as(UNFLAGGED).isCloseTo(key.raw(), withinPercentage(25));
         }
     }
 
@@ -234,18 +245,181 @@ class EstimateErrorsTest {
     }
 
     /** While its hour lies across the middle of the day so far, its halves look like a steady key's. */
-    @Test
-    @KnownBug(ids = "A41", shownBy = "outside the interval")
-    void aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused() {
-        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 2016, 2e6, SAMPLE, draw, 0, 0));
-        assertHold("its total", read(days, day -> totals(day.playedOnly(3, 4, 0.003))));
+    @ParameterizedTest
+    @CsvSource({"2016, 3", "2016, 4", "3240, 6"})
+    void aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused(int events, int hour) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, events, 2e6, SAMPLE, draw, 0, 0));
+        assertHold("its total", read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"220, 1e5", "600, 1e6"})
+    void timedKeysStayInTheirIntervalsOnADayThatBeganLate(int events, double listeners) {
+        List<SimulatedDay> days =
+                days(draw -> SimulatedDay.beginningAt(780, 780, CALIBRATION, events, listeners, draw));
+        List<Reading> evening = read(days, day -> totals(day.playedOnly(21, 24, 0.003), 780));
+        assertHold("an evening key", evening);
+        assertMostlyShown(evening.stream().filter(key -> key.raw() > 0).toList());
+        assertHold("a key of the first hour", read(days, day -> totals(day.playedOnly(13, 14, 0.003), 780)));
+        assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003), 780)));
+    }
+
+    /** Nobody played in the earlier half, so the halves show no key's timing. */
+    @ParameterizedTest
+    @CsvSource({"220, 1e5, true", "600, 1e6, false"})
+    void timedKeysStayInTheirIntervalsWhereTheFirstListenersComeHoursIntoTheDay(
+            int events, double listeners, boolean mostlyShown) {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(0, 780, CALIBRATION, events, listeners, draw));
+        assertHold("an evening key", read(days, day -> totals(day.playedOnly(21, 24, 0.003))));
+        assertHold("a key of the first hour", read(days, day -> totals(day.playedOnly(13, 14, 0.003))));
+        assertHold(
+                "an afternoon key's change since 13:20",
+                read(days, day -> changes(day.playedOnly(15, 16, 0.003), 800)));
+        if (mostlyShown) {
+            assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003), 780)));
+        }
     }
 
     @Test
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
-    void anEveningKeyStaysInItsIntervalOnADayThatBeganLate() {
-        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(13, CALIBRATION, 220, 1e5, draw));
-        assertHold("an evening key", read(days, day -> totals(day.playedOnly(21, 24, 0.003))));
+    void theChangeOfAKeyOfTheFirstListenersStaysInItsInterval() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(0, 1150, CALIBRATION, 600, 1e6, draw));
+        List<Reading> changes = read(days, day -> changes(day.playedOnly(19, 20, 0.003), 1170));
+        assertHold("its change since 19:30", changes);
+        assertMostlyShown(changes);
+    }
+
+    /** The ratio rises steeply in their first hours, and the halfway minute passes through those. */
+    @ParameterizedTest
+    @CsvSource({"11, 11", "7, 9"})
+    void aKeyOfOneHourStaysInItsIntervalSoonAfterHeavyListenersCame(int firstHour, int hour) {
+        List<SimulatedDay> days =
+                days(draw -> SimulatedDay.beginningAt(0, 60 * firstHour, CALIBRATION, 2016, 1e6, draw));
+        assertInside("its total", read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
+    }
+
+    @Test
+    @KnownBug(ids = "A63", shownBy = "far off")
+    void aTimedKeyOfHeavyListenersWhoCameLateIsCloseOrFlagged() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(0, 1150, CALIBRATION, 2016, 1e6, draw));
+        assertHold("its total", read(days, day -> totals(day.playedOnly(21, 22, 0.003))));
+    }
+
+    /** Nobody played in the later half, so the halves show no key's timing. */
+    @ParameterizedTest
+    @CsvSource({"220, 4, true", "600, 4, true", "600, 8, false"})
+    void timedKeysStayInTheirIntervalsWhereTheListenersStopEarly(int events, int hours, boolean mostlyShown) {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.endingAt(60 * hours, CALIBRATION, events, 1e6, draw));
+        for (int hour : List.of(0, hours - 1)) {
+            assertHold("a key of hour " + hour, read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
+            assertHold("its change since 00:20", read(days, day -> changes(day.playedOnly(hour, hour + 1, 0.003), 20)));
+        }
+        if (mostlyShown) {
+            assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003))));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "220, 13, 21, true",
+        "600, 13, 21, false",
+        "220, 13, 18, true",
+        "220, 15, 20, true",
+        "220, 15, 17, true",
+        "220, 0, 2, true"
+    })
+    void soTheyDoWhereListenersPlayOnlyForSomeHours(int events, int from, int until, boolean mostlyShown) {
+        List<SimulatedDay> days =
+                days(draw -> SimulatedDay.playedBetween(60 * from, 60 * until, CALIBRATION, events, 1e6, draw));
+        for (int hour : List.of(from, until - 1)) {
+            assertHold("a key of hour " + hour, read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
+        }
+        if (mostlyShown) {
+            List<Reading> steady = read(days, day -> totals(day.playedOnly(0, 24, 0.003)));
+            int sinceTheyCame = steady.size() * (24 - from) / 24;
+            assertThat(shown(steady)).hasSizeGreaterThan(sinceTheyCame * 4 / 5);
+        }
+    }
+
+    /** Next to nothing is refused, so whatever ratio is in use comes from the tallies' noise. */
+    @ParameterizedTest
+    @CsvSource({"10, 1e6, 19", "92, 5e4, 13"})
+    void aLargeKeysIntervalReachesDownToWhatTheTalliesProve(int events, double listeners, int firstHour) {
+        List<SimulatedDay> days =
+                days(draw -> SimulatedDay.beginningAt(0, 60 * firstHour, CALIBRATION, events, listeners, draw));
+        assertHold("its total", read(days, day -> totals(day.playedOnly(firstHour, firstHour + 1, 0.05))));
+    }
+
+    @Test
+    void aKeyOfTheLastHourStaysInItsIntervalWhereRefusalsHaveJustBegun() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(0, 780, CALIBRATION, 92, 1e6, draw));
+        List<Reading> totals = read(days, day -> totals(day.playedOnly(23, 24, 0.05), 1380));
+        assertHold("its total", totals);
+        assertMostlyShown(totals);
+    }
+
+    @Test
+    void aKeyIsNotWithheldForMoreLossesThanItsWholeGroupCanHave() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(0, 780, CALIBRATION, 600, 1e6, draw));
+        List<Reading> totals = read(days, day -> totals(day.playedOnly(13, 14, 1), 780));
+        assertHold("its total", totals);
+        assertThat(shown(totals)).hasSizeGreaterThan(totals.size() * 2 / 3);
+    }
+
+    @Test
+    void theOnlyKeyOfALightRegionThatCameLateStaysInItsIntervalBesideAHeavyOne() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.playedBetween(1000, MINUTES, CALIBRATION, 7, 3e5, draw)
+                .asRegionBeside(new SimulatedDay(CALIBRATION, 150, 35_000, SAMPLE, draw, 0, 0)));
+        assertHold("its total", read(days, day -> totals(day.playedOnly(0, 24, 1), 1000)));
+    }
+
+    @Test
+    void timedKeysStayInTheirIntervalsAtTheEndOfADayWithOneAfternoonShift() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.playedBetween(900, 1200, CALIBRATION, 600, 1e7, draw));
+        for (int hour : List.of(15, 19)) {
+            assertHold("a key of hour " + hour, read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003), 1410)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2, 22, 24", "7, 9, 17, 19"})
+    void soTheyDoWhereListenersPlayInTwoShifts(int from, int pause, int again, int until) {
+        Hours hours = new Hours(60 * from, 60 * pause, 60 * again, 60 * until);
+        List<SimulatedDay> days = days(draw -> SimulatedDay.playedIn(hours, CALIBRATION, 780, 1e7, draw, 0));
+        for (int hour : List.of(from, pause - 1, again, until - 1)) {
+            assertHold(
+                    "a key of hour " + hour,
+                    read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003), 60 * again)));
+        }
+        assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003), 60 * again)));
+    }
+
+    @Test
+    @KnownBug(ids = "A81", shownBy = "outside the interval")
+    void soTheyDoWhereAllPlayedWithinTwoHours() {
+        List<SimulatedDay> days = days(draw -> SimulatedDay.playedBetween(720, 840, CALIBRATION, 1200, 1e7, draw));
+        assertHold("a key of the second", read(days, day -> totals(day.playedOnly(13, 14, 0.003), 1410)));
+    }
+
+    @Test
+    void theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease() {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 60, 3e6, SAMPLE, draw, 0, 0)
+                .joinedBy(SimulatedDay.playedIn(Hours.between(1200, 1320), CALIBRATION, 96, 2e6, draw, 1)));
+        List<Reading> changes = read(days, day -> {
+            Track key = day.playedOnly(0, 24, BELOW_KEY_CAP);
+            return minutes().filter(minute -> minute > 1260).mapToObj(minute -> key.between(minute - 180, minute));
+        });
+        assertHold("its last three hours", changes);
+        assertMostlyShown(changes);
+    }
+
+    @Test
+    void withoutAReleaseTheQuarterHoursOfAHeavyDayAreShown() {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 260, 2e6, SAMPLE, draw, 0, 0));
+        List<Reading> changes = read(days, day -> {
+            Track key = day.playedOnly(0, 24, 0.001);
+            return minutes().mapToObj(minute -> key.between(minute - 15, minute));
+        });
+        assertThat(shown(changes).size()).isGreaterThan(changes.size() * 97 / 100);
     }
 
     @Test
@@ -287,10 +461,17 @@ class EstimateErrorsTest {
     }
 
     /** Its tallies are lost in their noise, so its hit looks like one that many listeners play once. */
+    @ParameterizedTest
+    @CsvSource({"200, 1000, 20", "200, 2000, 20", "400, 1000, 92"})
+    void aHitOfATinyRegionOfHeavierListenersIsNullOrInItsInterval(int events, int listeners, int eventsElsewhere) {
+        assertHold("the hit", read(smallRegion(events, listeners, eventsElsewhere), day -> totals(day.looped())));
+    }
+
+    /** The few that are shown are those in which noise makes the region look like the rest. */
     @Test
     @KnownBug(ids = "A43", shownBy = "outside the interval")
-    void aHitOfATinyRegionOfHeavierListenersStaysInItsInterval() {
-        assertHold("the hit", read(smallRegion(200, 1000, 20), day -> totals(day.looped())));
+    void theChangeOfAHitOfASmallRegionOfHeavierListenersStaysInItsInterval() {
+        assertHold("its change since 06:40", read(smallRegion(200, 3000, 20), day -> changes(day.looped(), 400)));
     }
 
     @Test
@@ -343,27 +524,40 @@ class EstimateErrorsTest {
     }
 
     private static Stream<Reading> totals(Track key) {
-        return minutes().mapToObj(key::at);
+        return totals(key, 0);
+    }
+
+    private static Stream<Reading> totals(Track key, int firstMinute) {
+        return minutes().filter(minute -> minute >= firstMinute).mapToObj(key::at);
     }
 
     private static Stream<Reading> changes(Track key, int since) {
-        return minutes().mapToObj(minute -> key.between(since, minute));
+        return minutes().filter(minute -> minute > since).mapToObj(minute -> key.between(since, minute));
     }
 
     private static Stream<Reading> hours(Track key) {
         return IntStream.range(1, 24).mapToObj(hour -> key.between(60 * hour - 1, 60 * hour + 59));
     }
 
-    /** A day's readings share their noise, so a 95% interval is asked to hold nine in ten of those that are shown. */
-    private static void assertHold(String what, List<Reading> readings) {
-        List<Reading> shown = readings.stream()
+    private static List<Reading> shown(List<Reading> readings) {
+        return readings.stream()
                 .filter(key -> key.raw() > 0 && !key.estimate().withheld())
                 .toList();
+    }
+
+    /** A day's readings share their noise, so a 95% interval is asked to hold nine in ten of those that are shown. */
+    private static void assertInside(String what, List<Reading> readings) {
+        List<Reading> shown = shown(readings);
         assertThat(shown.stream()
                         .filter(EstimateErrorsTest::isOutsideItsInterval)
                         .count())
                 .as("outside the interval: " + what)
                 .isLessThanOrEqualTo(shown.size() / 10);
+    }
+
+    private static void assertHold(String what, List<Reading> readings) {
+        assertInside(what, readings);
+        List<Reading> shown = shown(readings);
         assertThat(shown.stream().filter(EstimateErrorsTest::isFarOff).count())
                 .as("far off: " + what)
                 .isLessThanOrEqualTo(shown.size() / 40);

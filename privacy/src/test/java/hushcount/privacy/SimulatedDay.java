@@ -23,11 +23,19 @@ final class SimulatedDay {
     private final long[] countedLooped = new long[MINUTES];
     private final Additions additions = new Additions();
     private final Calibration calibration;
+    private final Landmarks landmarks;
     private final double scale;
     private final Publisher publisher;
     private final long[] raw;
     private final long[] counts;
     private Estimator estimator;
+
+    /** When listeners play, in minutes of the day. */
+    record Hours(int start, int pauseStart, int pauseEnd, int end) {
+        static Hours between(int start, int end) {
+            return new Hours(start, end, end, end);
+        }
+    }
 
     SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
         this(calibration, meanEvents, listeners, SAMPLE);
@@ -55,12 +63,39 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare) {
-        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, 0);
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, 0, Hours.between(0, MINUTES));
     }
 
-    /** Nobody plays before the hour, as on a cluster's first day. */
-    static SimulatedDay beginningAt(int hour, Calibration calibration, int meanEvents, double listeners, int draw) {
-        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, 60 * hour);
+    /** As a cluster's first day: it is published from one minute on, and nobody plays before the other. */
+    static SimulatedDay beginningAt(
+            int firstMinute, int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return new SimulatedDay(
+                calibration,
+                meanEvents,
+                listeners,
+                SAMPLE,
+                draw,
+                0,
+                0,
+                0,
+                firstMinute,
+                Hours.between(firstPlayed, MINUTES));
+    }
+
+    /** Listeners play only from the first of these minutes until the second. */
+    static SimulatedDay playedBetween(
+            int start, int end, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return playedIn(Hours.between(start, end), calibration, meanEvents, listeners, draw, 0);
+    }
+
+    static SimulatedDay playedIn(
+            Hours hours, Calibration calibration, int meanEvents, double listeners, int draw, double hitShare) {
+        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, 0, hours);
+    }
+
+    /** Nobody plays from this minute on. */
+    static SimulatedDay endingAt(int end, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return playedBetween(0, end, calibration, meanEvents, listeners, draw);
     }
 
     private SimulatedDay(
@@ -72,7 +107,9 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare,
-            int firstMinute) {
+            int firstMinute,
+            Hours hours) {
+        landmarks = Landmarks.of(calibration.versions(), firstMinute);
         this.calibration = calibration;
         SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
@@ -83,8 +120,11 @@ final class SimulatedDay {
                     MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
             admission.keyStates[0] = 0;
             var hitState = admission.keyStates[0];
-            for (double time = firstMinute + random.nextDouble(gap); time < MINUTES; time += gap) {
+            for (double time = hours.start + random.nextDouble(gap); time < hours.end; time += gap) {
                 int minute = (int) time;
+                if (minute >= hours.pauseStart && minute < hours.pauseEnd) {
+                    continue;
+                }
                 boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
                 admission.keyStates[0] = hit ? hitState : 0;
                 (hit ? allLooped : all)[minute]++;
@@ -115,6 +155,7 @@ final class SimulatedDay {
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
         return new Estimator(
                 calibration,
+                landmarks,
                 0,
                 tallies(List.of(), audiences),
                 (position, minute) -> activity[levels.get(position)][minute]);
@@ -146,6 +187,12 @@ final class SimulatedDay {
                 .toArray();
     }
 
+    /** From now on, the tallies hold that audience's events too. */
+    SimulatedDay joinedBy(SimulatedDay others) {
+        estimator = everyones(List.of(this, others));
+        return this;
+    }
+
     /** From now on, this audience is one region, and the other is everyone else. */
     SimulatedDay asRegionBeside(SimulatedDay rest) {
         estimator = everyones(List.of(this, rest)).ofGroup(tallies(List.of("SE"), List.of(this)));
@@ -157,7 +204,7 @@ final class SimulatedDay {
     }
 
     Estimate total(int minute) {
-        return estimator.total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute]);
+        return estimator.total(minute, Waypoints.of(landmarks, minute, at -> counts[at]), counts[minute]);
     }
 
     record Reading(long raw, Estimate estimate) {}
@@ -178,14 +225,19 @@ final class SimulatedDay {
 
         Reading at(int minute) {
             return new Reading(
-                    raws[minute], estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
+                    raws[minute],
+                    estimator.total(minute, Waypoints.of(landmarks, minute, at -> values[at]), values[minute]));
         }
 
         Reading between(int since, int minute) {
             return new Reading(
                     raws[minute] - raws[since],
                     estimator.change(
-                            since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
+                            since,
+                            minute,
+                            values[since],
+                            Waypoints.of(landmarks, minute, at -> values[at]),
+                            values[minute]));
         }
     }
 
@@ -231,6 +283,7 @@ final class SimulatedDay {
     }
 
     Estimate change(int since, int minute) {
-        return estimator.change(since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
+        return estimator.change(
+                since, minute, counts[since], Waypoints.of(landmarks, minute, at -> counts[at]), counts[minute]);
     }
 }

@@ -13,6 +13,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /** An ext4 file system in a file, put in the place of a folder, that can hang, fail and lose power. It takes root. */
 final class Volume {
@@ -97,6 +98,11 @@ final class Volume {
     /** As after a reboot. */
     void remount() throws IOException {
         Disks.run("umount", folder);
+        // Any mount namespace that began meanwhile keeps the dead file system, and mount would join it for the same
+        // file.
+        Path copy = image.resolveSibling(image.getFileName() + ".next");
+        Disks.run("cp", image, copy);
+        Files.move(copy, image, StandardCopyOption.REPLACE_EXISTING);
         Disks.run("mount", "-o", "loop", image, folder);
     }
 

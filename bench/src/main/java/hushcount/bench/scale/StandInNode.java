@@ -148,6 +148,7 @@ final class StandInNode implements AutoCloseable {
                 false,
                 false,
                 false,
+                false,
                 null);
     }
 

@@ -81,7 +81,7 @@ final class DeclareDead implements AutoCloseable {
             if (deadline.passed()) {
                 List<String> silent =
                         others.stream().filter(node -> !told.contains(node)).toList();
-                throw new Failure("after " + Durations.format(patience) + ", " + remedy(status, silent));
+                throw new Failure("after " + Durations.format(patience) + ", " + remedy(status.isPresent(), silent));
             }
             Deadline.sleep(PAUSE);
         }
@@ -92,13 +92,16 @@ final class DeclareDead implements AutoCloseable {
         nodes.values().forEach(RpcConnection::close);
     }
 
-    private static String remedy(Optional<Status> status, List<String> silent) {
+    static String remedy(boolean controllerLeads, List<String> silent) {
         if (!silent.isEmpty()) {
             return String.join(", ", silent) + " did not answer either: start it, or name it too";
         }
-        return status.isEmpty()
-                ? "the controller has no leader, since too few of its copies are left that are neither damaged nor in a copied folder; 'hushcount status --url NODE' says which. Bring the dead node back, or see --moved and 'hushcount admin declare-controller-lost --help'"
-                : "some ledger shards have no leader, since too few of their copies are left that are neither damaged nor in a copied folder; 'hushcount status' names them";
+        String tooFew = "a majority must be left, so both of two, and damaged copies and copied folders do not count. ";
+        return controllerLeads
+                ? "some ledger shards have no leader. Of a shard's copies " + tooFew
+                        + "'hushcount status' names the shards. Bring the dead node back, or see --moved and 'hushcount admin declare-lost --help'"
+                : "the controller has no leader. Of its copies " + tooFew
+                        + "'hushcount status --url NODE' says what each waits for. Bring the dead node back, or see --moved and 'hushcount admin declare-controller-lost --help'";
     }
 
     /** Only the controller's leader answers. */

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -56,6 +58,10 @@ public final class Kafka {
                         "isolation.level", "read_committed",
                         "allow.auto.create.topics", "false"));
         properties.put(OFFSET_RESET, "none");
+        if (group == null) {
+            // It reads partitions in turn, and a fetch that waits at the end of one holds up the next.
+            properties.putIfAbsent("fetch.max.wait.ms", "10");
+        }
         properties.compute("group.id", (_, _) -> group);
         return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
@@ -101,13 +107,22 @@ public final class Kafka {
     /** Asks the brokers, where a producer or consumer would answer from its cache. */
     public static TopicDescription describe(Admin admin, String topic, Duration patience) {
         DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs((int) patience.toMillis());
+        return join(
+                admin.describeTopics(List.of(topic), options).allTopicNames().thenApply(topics -> topics.get(topic)));
+    }
+
+    /** Unlike those that our consumers see, these lie beyond any open transaction. */
+    public static Map<TopicPartition, Long> uncommittedEnds(Admin admin, List<TopicPartition> partitions) {
+        Map<TopicPartition, Long> ends = new HashMap<>();
+        join(admin.listOffsets(partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())))
+                        .all())
+                .forEach((partition, end) -> ends.put(partition, end.offset()));
+        return ends;
+    }
+
+    private static <T> T join(KafkaFuture<T> answer) {
         try {
-            return admin.describeTopics(List.of(topic), options)
-                    .allTopicNames()
-                    .thenApply(topics -> topics.get(topic))
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+            return answer.toCompletionStage().toCompletableFuture().join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof KafkaException cause ? cause : e;
         }

@@ -7,6 +7,7 @@ import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.HeavyListening;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Landmarks;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
@@ -167,7 +168,7 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        return Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]);
+        return Waypoints.of(Landmarks.FROM_MIDNIGHT, minute, at -> at < readableFrom ? null : counts[at]);
     }
 
     private Estimator estimatorFor(int groupOfKey) {
@@ -179,7 +180,8 @@ public final class Releases {
         Estimator estimator = estimators.get(new Group(group, preferred));
         if (estimator == null) {
             estimator = group == groups
-                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
+                    ? new Estimator(
+                            calibration, Landmarks.FROM_MIDNIGHT, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(new Group(group, preferred), estimator);
         }

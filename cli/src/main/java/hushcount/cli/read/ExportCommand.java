@@ -120,7 +120,10 @@ public final class ExportCommand implements Callable<Integer> {
         }
         int span = every == null ? 1 : Times.spanMinutes(every);
         Path folder = Files.createDirectories(out);
-        SpanEnds ends = new SpanEnds(span, release -> StandardOutput.println(download.saveIn(folder, release)));
+        SpanEnds ends = new SpanEnds(
+                span,
+                release -> ReleaseWalk.isLost(api, release),
+                release -> StandardOutput.println(download.saveIn(folder, release)));
         run(api, new ReleaseWalk(api, first(api), ends));
         if (ends.written() == 0) {
             throw new Failure(

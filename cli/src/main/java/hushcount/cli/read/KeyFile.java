@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,22 +78,38 @@ final class KeyFile {
                             ? "the fields given leave nothing to read from " + file
                             : "--field may only name " + String.join(", ", columns));
         }
-        // Only a label may be left to the stored catalogue. A key without one of its fields would be another rollup's.
-        List<String> optional = api.read("/v1/catalogue")
-                .require()
+        JsonNode catalogue = api.read("/v1/catalogue").require();
+        List<String> details = catalogue
                 .required("columns")
                 .valueStream()
                 .map(JsonNode::asString)
+                .toList();
+        // Only a label may be left to the stored catalogue. A key without one of its fields would be another rollup's.
+        List<String> optional = details.stream()
                 .filter(column ->
                         columns.contains(column) && !keyFields.contains(column) && !renamed.containsKey(column))
+                .collect(Collectors.toCollection(ArrayList::new));
+        String item = catalogue.path("field").asString("");
+        List<String> joinable = details.stream()
+                .filter(column -> keyFields.contains(column) && columns.contains(column))
+                .filter(column -> (key != null || !keyFields.contains(item)) && !column.equals(renamed.get(column)))
+                .toList();
+        List<String> read = new ArrayList<>(columns);
+        if (!joinable.isEmpty() && !columns.contains(item)) {
+            read.add(item);
+            optional.add(item);
+        }
+        EventLayout layout = EventLayout.ofFields(
+                read, optional, renamed, field -> RowLayout.fieldColumn(field).name());
+        Consumer<ParsedEvent> check = record -> AmbiguousKeys.refuseJoinedCells(record, read, joinable, item);
+        List<String> labels =
+                columns.stream().filter(column -> !keyFields.contains(column)).toList();
+        List<List<String>> keysOfDay = Stream.concat(
+                        Stream.of(day), day.path("rollups").valueStream())
+                .map(KeyFile::fields)
                 .toList();
         ArrayNode keys = Json.MAPPER.createArrayNode();
-        EventLayout layout = EventLayout.ofFields(
-                columns,
-                optional,
-                renamed,
-                field -> RowLayout.fieldColumn(field).name());
-        for (List<String> values : read(layout, columns.size(), day)) {
+        for (List<String> values : read(layout, columns.size(), day, check)) {
             ObjectNode each = keys.addObject();
             shared.forEach(each::put);
             for (int column = 0; column < columns.size(); column++) {
@@ -100,6 +117,7 @@ final class KeyFile {
                     each.put(columns.get(column), values.get(column));
                 }
             }
+            AmbiguousKeys.refuseLabelsThatMakeAnotherKey(each, labels, keysOfDay, details, item);
         }
         return keys;
     }
@@ -109,7 +127,8 @@ final class KeyFile {
     }
 
     /** A bad record fails the whole, since a sum without it would be wrong. */
-    private Set<List<String>> read(EventLayout layout, int columns, JsonNode day) throws IOException {
+    private Set<List<String>> read(EventLayout layout, int columns, JsonNode day, Consumer<ParsedEvent> check)
+            throws IOException {
         Set<List<String>> records = new LinkedHashSet<>();
         long repeats = 0;
         try (InputStream in = new FileSource(file).open()) {
@@ -118,6 +137,7 @@ final class KeyFile {
                 if (record.problem() != null) {
                     throw new Failure(file + ": " + record.problem() + advice(record.problem(), day));
                 }
+                check.accept(record);
                 List<String> values = new ArrayList<>(columns);
                 for (int column = 0; column < columns; column++) {
                     values.add(record.field(column).toString());

@@ -45,11 +45,24 @@ public final class ReleaseWalk {
 
     /** The minute itself if it is published, which a node can tell without the controller; otherwise the earlier of it and the latest. */
     static Instant latestUpTo(Api api, Instant minute) {
-        if (api.read("/v1/top?n=1&minute=" + minute).status() == 200) {
+        if (statusOf(api, minute) == 200) {
             return minute;
         }
         Instant latest = latest(api);
         return minute.isBefore(latest) ? minute : latest;
+    }
+
+    /** Of a minute that was published. */
+    static boolean isLost(Api api, Instant minute) {
+        return statusOf(api, minute) == 404;
+    }
+
+    private static int statusOf(Api api, Instant minute) {
+        return api.read(Question.about(List.of())
+                        .with("n", 1)
+                        .with("minute", minute)
+                        .at("/v1/top"))
+                .status();
     }
 
     /** The last minute must be published already. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.formats.Json;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,6 +38,14 @@ final class RowRecords {
         byte[] key = Json.write(fields);
         byte[] value = line.getBytes(UTF_8);
         return key.length + value.length <= mostBytes ? new ProducerRecord<>(topic, key, value) : cut(key, row);
+    }
+
+    /** Others may have written anything to the topic, such as a test message. */
+    static boolean isRow(ConsumerRecord<byte[], byte[]> record) {
+        return record.key() != null
+                && record.value() != null
+                && new String(record.key(), UTF_8).startsWith("{")
+                && new String(record.value(), UTF_8).contains("\"count\":");
     }
 
     private ProducerRecord<byte[], byte[]> cut(byte[] key, ObjectNode row) {

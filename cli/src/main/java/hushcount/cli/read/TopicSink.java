@@ -9,33 +9,32 @@ import hushcount.cli.api.StandardOutput;
 import hushcount.cli.kafka.Kafka;
 import hushcount.formats.Json;
 import java.io.IOException;
+import java.io.Serial;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Publishes each release in one transaction: its rows, and then a marker on every partition. The topic's last marker is
- * the only state, so a new run goes on exactly where a killed one stopped, and fences one that still lives.
+ * Publishes each release in one transaction: its rows, and then a marker on every partition. The partitions' last markers are
+ * the only state, so a new run goes on exactly where a killed one stopped, and fences one that still lives. It writes
+ * nothing once the partitions end differently, as nothing tells which rows a partition has lost.
  */
 final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
-    /** A row's key is a JSON object, and so never this. */
-    private static final byte[] MARKER_KEY = "release".getBytes(UTF_8);
-
-    private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
 
     private final Api api;
@@ -45,7 +44,10 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     private final Admin admin;
     private final RowRecords records;
     private Producer<byte[], byte[]> producer;
+    private TopicTail tail;
+    private LogEnds ends;
     private Optional<Instant> lastRelease;
+
     private final boolean lostItsPlace;
     /** Where the topic's minutes go on, unless the user has chosen to leave some out. */
     private @Nullable Instant due;
@@ -58,11 +60,12 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(null)) {
             List<TopicPartition> partitions = kafka.partitions(consumer, topic);
             producer = newProducer();
-            lastRelease = takeOver(consumer, partitions);
-            lostItsPlace = lastRelease.isEmpty()
-                    && consumer.beginningOffsets(partitions).values().stream().anyMatch(offset -> offset > 0);
+            admin = kafka.admin();
+            tail = takeOver(consumer, partitions);
         }
-        admin = kafka.admin();
+        ends = new LogEnds(tail.ends());
+        lastRelease = tail.lastRelease();
+        lostItsPlace = tail.hasEveryMarkerExpired();
         records = new RowRecords(topic, kafka.mostRequestBytes());
     }
 
@@ -70,14 +73,10 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
         return kafka.producer(kafka.property("transactional.id", "hushcount-export-" + topic));
     }
 
-    /** Returns the topic's last release. */
-    private Optional<Instant> takeOver(Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+    private TopicTail takeOver(Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
         // This settles the transaction that an earlier producer left open, so it must come before the search.
         producer.initTransactions();
-        // Partitions expire one by one, and any marker that is left is its partition's last.
-        return partitions.stream()
-                .flatMap(partition -> findLastMarker(consumer, partition).stream())
-                .findFirst();
+        return new TopicTail(consumer, partitions, () -> Kafka.uncommittedEnds(admin, partitions));
     }
 
     /** Asks for a marker for every minute from this one on, also if the cluster begins later. */
@@ -91,6 +90,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
      * @param resumeAt the user's word for it, which counts only once the markers have expired
      */
     Optional<Instant> nextRelease(@Nullable Instant resumeAt) {
+        refuseUnevenEnds();
         if (lostItsPlace && resumeAt == null) {
             throw new Failure(
                     "Kafka has deleted the last marker in " + topic + ", so going on could skip or repeat"
@@ -104,30 +104,10 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
                 .or(() -> lastRelease.map(last -> last.plusSeconds(60)));
     }
 
-    /** Aborted rows may follow the marker, so it reads ever longer tails. */
-    private static Optional<Instant> findLastMarker(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
-        consumer.assign(List.of(partition));
-        consumer.seekToBeginning(List.of(partition));
-        long first = consumer.position(partition);
-        consumer.seekToEnd(List.of(partition));
-        Optional<Instant> found = Optional.empty();
-        for (long end = consumer.position(partition), span = 16;
-                end > first && found.isEmpty();
-                end -= span, span *= 8) {
-            consumer.seek(partition, Math.max(first, end - span));
-            while (consumer.position(partition) < end) {
-                for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-                    if (!Arrays.equals(record.key(), MARKER_KEY)) {
-                        continue;
-                    }
-                    found = Optional.of(Instant.parse(Json.MAPPER
-                            .readTree(record.value())
-                            .required("release")
-                            .asString()));
-                }
-            }
-        }
-        return found;
+    private void refuseUnevenEnds() {
+        tail.refusal(topic).ifPresent(reason -> {
+            throw new Failure(reason);
+        });
     }
 
     @Override
@@ -158,6 +138,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
                 }
                 if (lastRelease.filter(last -> !last.isBefore(minute)).isEmpty()) {
                     transact(minute, content);
+                    lastRelease = Optional.of(minute);
                 }
                 StandardOutput.println(minute);
                 return;
@@ -176,8 +157,21 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
         producer.close(Duration.ZERO);
         producer = newProducer();
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(null)) {
-            lastRelease = takeOver(consumer, partitions);
+            tail = takeOver(consumer, partitions);
         }
+        ends = new LogEnds(tail.ends());
+        refuseUnevenEnds();
+        if (tail.hasEveryMarkerExpired()) {
+            return;
+        }
+        if (lastRelease.isPresent() && tail.lastRelease().orElse(Instant.MIN).isBefore(lastRelease.get())) {
+            // In a topic without a marker, the next run would start at the latest release.
+            String how = tail.lastRelease().isEmpty() ? " with --from the first minute that you need" : "";
+            throw new Failure(
+                    "%s no longer has the release %s, which Kafka had acknowledged. Run the command again%s, to send what is missing."
+                            .formatted(topic, lastRelease.get(), how));
+        }
+        lastRelease = tail.lastRelease();
     }
 
     private List<TopicPartition> partitions() {
@@ -191,14 +185,30 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
         producer.beginTransaction();
         try {
             content.sendAs(release);
-            if (!release.marked) {
+            if (release.marked.isEmpty()) {
                 throw new Failure("the release " + minute + " ended without its marker");
             }
         } catch (Failure e) {
-            producer.abortTransaction();
+            release.awaitStored();
+            ends.abort(producer);
             throw e;
         }
-        producer.commitTransaction();
+        release.awaitStored();
+        if (ends.wereCut()) {
+            ends.abort(producer);
+            throw new LostEnd(topic);
+        }
+        ends.commit(producer);
+    }
+
+    /** As after an outage, only the markers can tell what is left. */
+    private static final class LostEnd extends RetriableException {
+        @Serial
+        private static final long serialVersionUID = 1;
+
+        LostEnd(String topic) {
+            super("a partition of " + topic + " has lost its end");
+        }
     }
 
     /** Its marker says so, and a reader sees no gap. */
@@ -215,44 +225,57 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
 
     private final class Release {
         private final Map<Integer, Long> rows = new ConcurrentHashMap<>();
+        private final List<Integer> marked = new ArrayList<>();
         private volatile @Nullable Exception failure;
-        private boolean marked;
 
         void take(String line) {
             if (line.isBlank()) {
                 return;
             }
             ObjectNode json = (ObjectNode) Json.MAPPER.readTree(line);
-            if (json.has("count")) {
-                sendRow(json, line);
-            } else {
+            if (!json.has("count")) {
                 sendMarkers(json);
+            } else {
+                send(records.of(json, line), this::count);
             }
         }
 
-        private void sendRow(ObjectNode row, String line) {
-            var _ = producer.send(records.of(row, line), (place, problem) -> {
+        private void count(int partition) {
+            rows.merge(partition, 1L, Long::sum);
+        }
+
+        private void send(ProducerRecord<byte[], byte[]> record, IntConsumer storedIn) {
+            LogEnds ofThisProducer = ends;
+            var _ = producer.send(record, (place, problem) -> {
                 if (problem == null) {
-                    rows.merge(place.partition(), 1L, Long::sum);
+                    ofThisProducer.noteStored(place);
+                    storedIn.accept(place.partition());
                 } else {
                     failure = problem;
                 }
             });
         }
 
-        private void sendMarkers(ObjectNode marker) {
-            // Even a reader of uncommitted records must never see a marker before all of the rows are stored.
+        void awaitStored() {
             producer.flush();
             Exception problem = failure;
             if (problem != null) {
-                throw new KafkaException("a row was not stored", problem);
+                throw new KafkaException("a record was not stored", problem);
             }
-            for (TopicPartition each : partitions()) {
-                int partition = each.partition();
+        }
+
+        private void sendMarkers(ObjectNode marker) {
+            // Even a reader of uncommitted records must never see a marker before all of the rows are stored.
+            awaitStored();
+            partitions().forEach(partition -> marked.add(partition.partition()));
+            byte[] width = Integer.toString(marked.size()).getBytes(UTF_8);
+            for (int partition : marked) {
                 marker.put("partition_rows", rows.getOrDefault(partition, 0L));
-                var _ = producer.send(new ProducerRecord<>(topic, partition, MARKER_KEY, Json.write(marker)));
+                ProducerRecord<byte[], byte[]> record =
+                        new ProducerRecord<>(topic, partition, TopicTail.MARKER_KEY, Json.write(marker));
+                record.headers().add(TopicTail.WIDTH_HEADER, width);
+                send(record, _ -> {});
             }
-            marked = true;
         }
     }
 }

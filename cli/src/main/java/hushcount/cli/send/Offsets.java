@@ -62,10 +62,18 @@ final class Offsets implements ConsumerRebalanceListener {
         return assigned;
     }
 
-    /** Commits first offsets at once, or records that come and go while nobody reads would leave no gap. */
+    /**
+     * Commits first offsets at once, or records that come and go while nobody reads would leave no gap. The next poll finds
+     * them, or asks again.
+     */
     void begin(Map<TopicPartition, OffsetAndMetadata> first) {
-        first.forEach((partition, offset) -> ready.put(partition, Mark.plain(offset)));
-        commit();
+        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(first);
+        marked.replaceAll((_, offset) -> Mark.plain(offset));
+        try {
+            consumer.commitSync(marked, COMMIT_PATIENCE);
+        } catch (KafkaException e) {
+            noteIfPassing(e);
+        }
     }
 
     /** Notes that the destination has been given all that comes before these offsets. */
@@ -84,6 +92,9 @@ final class Offsets implements ConsumerRebalanceListener {
             awaitFirst();
         }
         if (nextCommit.passed()) {
+            if (isIdle()) {
+                watchTopic();
+            }
             commit();
         }
     }
@@ -151,37 +162,58 @@ final class Offsets implements ConsumerRebalanceListener {
         unmarked.clear();
     }
 
-    private void startOver() {
+    /** Tells whether it did. The group is owed all of a new topic, so what is already deleted from it shows as a gap. */
+    boolean startOverIfTopicChanged() {
+        if (!topicChanged.getAsBoolean()) {
+            return false;
+        }
         Progress.note("The topic was deleted and made again, and is read from its start.");
         forget(consumer.assignment());
-        consumer.seekToBeginning(consumer.assignment());
-        // Kafka has deleted the group's offsets with the topic.
-        consumer.beginningOffsets(consumer.assignment(), COMMIT_PATIENCE)
-                .forEach((partition, first) -> ready.put(partition, Mark.plain(new OffsetAndMetadata(first))));
+        for (TopicPartition partition : consumer.assignment()) {
+            consumer.seek(partition, 0);
+            // Kafka has deleted the group's offsets with the topic.
+            ready.put(partition, Mark.plain(new OffsetAndMetadata(0)));
+        }
+        return true;
+    }
+
+    /** A new topic that is as long as the old one brings no record, and so no commit. */
+    private void watchTopic() {
+        try {
+            startOverIfTopicChanged();
+        } catch (KafkaException e) {
+            if (!Kafka.isOutage(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean isIdle() {
+        return ready.isEmpty() && unmarked.isEmpty();
     }
 
     private void commit() {
         nextCommit = Deadline.after(PERIOD);
-        if (ready.isEmpty() && unmarked.isEmpty()) {
+        if (isIdle()) {
             return;
         }
         try {
             refusals.store();
-            if (topicChanged.getAsBoolean()) {
-                startOver();
-            }
+            startOverIfTopicChanged();
             markHeld();
             consumer.commitSync(ready, COMMIT_PATIENCE);
             ready.clear();
         } catch (KafkaException e) {
-            if (!(e instanceof CommitFailedException
-                    || e instanceof RebalanceInProgressException
-                    || Kafka.isOutage(e))) {
-                throw e;
-            }
-            Progress.note("The offsets are not committed yet: " + e.getMessage());
+            noteIfPassing(e);
         } catch (IOException e) {
             throw new Failure("cannot write the refused events", e);
         }
+    }
+
+    private static void noteIfPassing(KafkaException e) {
+        if (!(e instanceof CommitFailedException || e instanceof RebalanceInProgressException || Kafka.isOutage(e))) {
+            throw e;
+        }
+        Progress.note("The offsets are not committed yet: " + e.getMessage());
     }
 }

@@ -3,9 +3,12 @@ package hushcount.cli.send;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -18,6 +21,7 @@ final class Positions {
     private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
     private final Mark mark;
     private final boolean mayPassGaps;
+    private boolean isTopicNew;
 
     Positions(
             Consumer<?, ?> consumer,
@@ -30,11 +34,28 @@ final class Positions {
         this.mayPassGaps = mayPassGaps;
     }
 
-    /** Moves the consumer in partitions that have no offset, and returns their first ones. */
-    Map<TopicPartition, OffsetAndMetadata> begin(Set<TopicPartition> partitions) {
+    /** The topic was made again after the group began, though Kafka has deleted the offsets that would tell. */
+    void noteNewTopic() {
+        isTopicNew = true;
+    }
+
+    /**
+     * Where each of a topic's partitions that has no offset begins. A group's first member commits them for all, so one that
+     * lacks an offset later was added since, and the group is owed all its records.
+     */
+    Map<TopicPartition, OffsetAndMetadata> firstOffsets(String topic) {
+        Set<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
+                .map(info -> new TopicPartition(topic, info.partition()))
+                .collect(Collectors.toCollection(HashSet::new));
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
+        committed.values().removeIf(Objects::isNull);
+        partitions.removeAll(committed.keySet());
         Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(partitions));
+        if (isTopicNew || committed.values().stream().anyMatch(Mark::isOn)) {
+            offsets.replaceAll((_, _) -> 0L);
+        }
         offsets.putAll(formerOffsets.apply(partitions));
-        return seek(offsets);
+        return toCommit(offsets);
     }
 
     /** Moves the consumer in partitions that no longer have its offset, and returns the new ones. */
@@ -52,21 +73,21 @@ final class Positions {
                 }
                 continue;
             }
-            // The log was cut back or made anew, so records that were not read may now have old offsets.
+            // The log was cut back, so records that were not read may now have old offsets.
             OffsetAndMetadata cut = problem instanceof LogTruncationException truncation
                     ? truncation.divergentOffsets().get(partition)
                     : null;
-            offsets.put(partition, cut == null ? first : Math.max(first, cut.offset()));
+            offsets.put(partition, cut == null ? first : cut.offset());
             Progress.note("%s no longer has the offset %d, and is read again from %d."
                     .formatted(TopicRecords.sourceOf(partition), wanted.getValue(), offsets.get(partition)));
         }
-        return seek(offsets);
+        offsets.forEach(consumer::seek);
+        return toCommit(offsets);
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> seek(Map<TopicPartition, Long> offsets) {
+    private static Map<TopicPartition, OffsetAndMetadata> toCommit(Map<TopicPartition, Long> offsets) {
         Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
         offsets.forEach((partition, offset) -> next.put(partition, new OffsetAndMetadata(offset)));
-        next.forEach(consumer::seek);
         return next;
     }
 

@@ -75,13 +75,14 @@ final class TopicSource implements Source {
     private final class Reading {
         private final Consumer<byte[], byte[]> consumer;
         private final Destination destination;
-        private final Map<TopicPartition, Long> ends;
         private final Positions positions;
+        private Map<TopicPartition, Long> ends;
+        private boolean areEndsOfOldTopic;
 
         Reading(Consumer<byte[], byte[]> consumer, Destination destination) {
             this.consumer = consumer;
             this.destination = destination;
-            ends = consumer.endOffsets(kafka.partitions(consumer, options.topic()));
+            ends = presentEnds();
             positions = new Positions(
                     consumer,
                     partitions -> group.formerOffsets(kafka, partitions),
@@ -92,26 +93,55 @@ final class TopicSource implements Source {
         void rehearse() throws IOException {
             consumer.assign(ends.keySet());
             for (boolean atEnd = false; !stopping && !atEnd; ) {
-                atEnd = step(_ -> {}, _ -> {}, () -> isAt(ends, consumer));
+                atEnd = step(this::seekOwn, _ -> {}, () -> false, () -> isAt(ends, consumer));
                 destination.flush().join();
             }
         }
 
+        private void seekOwn(Map<TopicPartition, OffsetAndMetadata> first) {
+            first.keySet().stream()
+                    .filter(consumer.assignment()::contains)
+                    .forEach(partition -> consumer.seek(partition, first.get(partition)));
+        }
+
         void deliver(TopicIdentity identity) throws IOException {
-            Offsets offsets = new Offsets(consumer, mark, refusals, identity::hasChanged);
+            Offsets offsets = new Offsets(consumer, mark, refusals, () -> {
+                boolean changed = identity.hasChanged();
+                if (changed) {
+                    areEndsOfOldTopic = true;
+                    positions.noteNewTopic();
+                }
+                return changed;
+            });
             consumer.subscribe(List.of(options.topic()), offsets);
+            // The last commit may be the one that finds a new topic.
+            do {
+                readToEnd(offsets);
+                offsets.commitAll();
+            } while (!stopping && areEndsOfOldTopic);
+        }
+
+        private void readToEnd(Offsets offsets) throws IOException {
             for (boolean atEnd = false; !stopping && !atEnd; ) {
                 atEnd = step(
                         offsets::begin,
                         offsets::advance,
+                        offsets::startOverIfTopicChanged,
                         () -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
                 offsets.commitAfter(destination.flush(), records.areOptionsInDoubt());
             }
-            offsets.commitAll();
+        }
+
+        private Map<TopicPartition, Long> presentEnds() {
+            return consumer.endOffsets(kafka.partitions(consumer, options.topic()));
         }
 
         /** A member that commits nothing must leave, or those that wait for its offsets never end. */
         private boolean isGroupAtEnd() {
+            if (areEndsOfOldTopic) {
+                ends = presentEnds();
+                areEndsOfOldTopic = false;
+            }
             return isAt(ends, consumer) && (records.areOptionsInDoubt() || othersAreAt(ends, consumer));
         }
 
@@ -119,6 +149,7 @@ final class TopicSource implements Source {
         private boolean step(
                 java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin,
                 java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> advance,
+                BooleanSupplier startsOver,
                 BooleanSupplier atEnd)
                 throws IOException {
             try {
@@ -127,10 +158,15 @@ final class TopicSource implements Source {
                     records.pass(polled, destination);
                     advance.accept(polled.nextOffsets());
                     return atEnd.getAsBoolean();
-                } catch (NoOffsetForPartitionException e) {
-                    begin.accept(positions.begin(e.partitions()));
+                } catch (NoOffsetForPartitionException _) {
+                    if (!startsOver.getAsBoolean()) {
+                        begin.accept(positions.firstOffsets(options.topic()));
+                    }
                 } catch (OffsetOutOfRangeException e) {
-                    advance.accept(positions.resume(e, destination));
+                    // An old topic's offset says nothing of what a new one has lost.
+                    if (!startsOver.getAsBoolean()) {
+                        advance.accept(positions.resume(e, destination));
+                    }
                 }
             } catch (KafkaException e) {
                 if (!Kafka.isOutage(e)) {

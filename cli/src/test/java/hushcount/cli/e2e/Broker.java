@@ -6,10 +6,13 @@ import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallbackHandler;
 import org.jose4j.jwk.EcJwkGenerator;
 import org.jose4j.jwk.EllipticCurveJsonWebKey;
@@ -26,11 +29,14 @@ final class Broker implements AutoCloseable {
     private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
 
     final String address;
-    private final Process process;
+    private final Path home;
+    private final ProcessBuilder command;
+    private Process process;
     private final EllipticCurveJsonWebKey issuerKey;
 
     /** Returns at once. Kafka's clients wait for it. */
     Broker(Path home) throws IOException, JoseException {
+        this.home = home;
         issuerKey = EcJwkGenerator.generateJwk(EllipticCurves.P256);
         issuerKey.setKeyId("only");
         URI publicKeys = Files.writeString(home.resolve("jwks.json"), new JsonWebKeySet(issuerKey).toJson())
@@ -69,7 +75,7 @@ final class Broker implements AutoCloseable {
                         OAUTH_LOGIN,
                         OAuthBearerValidatorCallbackHandler.class.getName(),
                         publicKeys));
-        process = new ProcessBuilder(
+        command = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx512m",
                         "-XX:+UseSerialGC",
@@ -80,15 +86,35 @@ final class Broker implements AutoCloseable {
                         Broker.class.getName(),
                         settings.toString())
                 .redirectErrorStream(true)
-                .redirectOutput(home.resolve("kafka.log").toFile())
-                .start();
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        home.resolve("kafka.log").toFile()));
+        process = command.start();
     }
 
     public static void main(String[] arguments) {
-        String[] format = {"format", "-t", "hushcount-test-0000000", "-c", arguments[0]};
+        String[] format = {"format", "-t", "hushcount-test-0000000", "-c", arguments[0], "--ignore-formatted"};
         if (kafka.tools.StorageTool.execute(format, System.out) == 0) {
             kafka.Kafka.main(arguments);
         }
+    }
+
+    long logBytes(TopicPartition partition) throws IOException {
+        return Files.size(logOf(partition));
+    }
+
+    /** Kills it, and starts it with only so much of these partitions' logs, as after a power cut. */
+    void crash(Map<TopicPartition, Long> keptBytes) throws IOException {
+        close();
+        for (Map.Entry<TopicPartition, Long> kept : keptBytes.entrySet()) {
+            try (FileChannel log = FileChannel.open(logOf(kept.getKey()), StandardOpenOption.WRITE)) {
+                log.truncate(kept.getValue());
+            }
+        }
+        process = command.start();
+    }
+
+    private Path logOf(TopicPartition partition) {
+        return home.resolve("kafka", partition.toString(), "0".repeat(20) + ".log");
     }
 
     /** Sends it STOP or CONT. */

@@ -23,6 +23,9 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
     static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    /** A replayed day is 1,440 releases, each of which waits for the disk. */
+    private static final Duration FOR_REPLAY = Duration.ofMinutes(10);
+
     static Cli in(Path workDir) {
         return new Cli(ROOT.resolve("bin/hushcount"), workDir, Map.of("LC_ALL", "C", "TZ", "Pacific/Chatham"));
     }
@@ -51,13 +54,13 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
                     .redirectError(err.toFile());
             builder.environment().keySet().removeAll(List.of("HUSHCOUNT_URL", "HUSHCOUNT_TOKEN", "HUSHCOUNT_CA"));
             builder.environment().putAll(environment);
-            return new Run(builder.start(), out, err);
+            return new Run(builder.start(), out, err, command.contains("replay") ? FOR_REPLAY : PATIENCE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    record Run(Process process, Path outFile, Path errFile) implements AutoCloseable {
+    record Run(Process process, Path outFile, Path errFile, Duration patience) implements AutoCloseable {
         String out() {
             return read(outFile);
         }
@@ -78,12 +81,16 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
         }
 
         Run finish() {
+            return finish(patience);
+        }
+
+        private Run finish(Duration longest) {
             try {
                 process.getOutputStream().close();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            if (!Eventually.holdsWithin(PATIENCE, () -> !process.isAlive())) {
+            if (!Eventually.holdsWithin(longest, () -> !process.isAlive())) {
                 process.destroyForcibly();
                 throw new AssertionError("the command did not end\n" + transcript());
             }
@@ -119,7 +126,7 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
         @Override
         public void close() {
             process.toHandle().destroy();
-            finish();
+            finish(PATIENCE);
         }
 
         private String transcript() {

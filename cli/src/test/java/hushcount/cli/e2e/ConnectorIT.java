@@ -7,6 +7,7 @@ import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -188,6 +190,36 @@ class ConnectorIT {
     }
 
     @Test
+    void aPartitionThatWasAddedMeanwhileIsOwedFromItsStart() {
+        create("wider", 1);
+        send("wider", "--until-end").finish().ok();
+        join(admin.createPartitions(Map.of("wider", NewPartitions.increaseTo(2)))
+                .all());
+        Eventually.await("the new partition", () -> partitions("wider") == 2);
+        produce("wider", n -> play("a" + n, EVE, ""));
+        deleteBefore(new TopicPartition("wider", 1), 30);
+
+        send("wider", "--until-end").finish().failsWith("wider/1", "offsets 0 to 29");
+    }
+
+    @Test
+    void aNewGroupBeginsAtTheFirstRecordsAlsoOfAnotherMembersPartitions() throws IOException {
+        create("aged", 2);
+        produce("aged", n -> play("a" + n, EVE, ""));
+        deleteBefore(new TopicPartition("aged", 0), 30);
+        deleteBefore(new TopicPartition("aged", 1), 30);
+        try (KafkaConsumer<String, String> other = holderOf("aged", 2);
+                Cli.Run run = send("aged", "--until-end --json")) {
+            run.await(() -> {
+                other.poll(Duration.ofMillis(50));
+                return committed("aged") >= PLAYS / 2;
+            });
+            other.unsubscribe();
+            assertThat(run.finish().json().get("counted").asInt()).isEqualTo(PLAYS - 60);
+        }
+    }
+
+    @Test
     void aConnectorThatIsKilledWhileItSkipsEveryRecordReportsWhatIsDeletedAfterThose() throws IOException {
         create("killed", 1);
         // A member with a name takes its killed self's partitions at once.
@@ -261,6 +293,101 @@ class ConnectorIT {
             connector.await(() -> committed("twice") == 2 * PLAYS);
             assertThat(counted(EVE)).isEqualTo(3 * PLAYS);
         }
+    }
+
+    @Test
+    void anIdleConnectorNoticesANewTopicOfTheSameLength() throws IOException {
+        create("alike", 1);
+        produce("alike", n -> play("a" + n, EVE, ""));
+        try (Cli.Run connector = send("alike", "--json")) {
+            connector.await(() -> committed("alike") == PLAYS);
+            makeAgainWhilePaused(connector, "alike", 0);
+            connector.await(() -> counted(EVE) == 2 * PLAYS);
+        }
+    }
+
+    @Test
+    void whatIsDeletedUnreadFromATopicThatWasMadeAgainStopsItAndIsReportedByTheNextRun() throws IOException {
+        create("clipped", 1);
+        produce("clipped", n -> play("a" + n, EVE, ""));
+        produce("clipped", n -> play("b" + n, EVE, ""));
+        try (Cli.Run connector = send("clipped", "--json")) {
+            connector.await(() -> committed("clipped") == 2 * PLAYS);
+            makeAgainWhilePaused(connector, "clipped", 30);
+            connector.finish().failsWith("offsets 0 to 29");
+        }
+        JsonNode totals = Json.MAPPER.readTree(
+                send("clipped", "--until-end --json --refused refused").finish().exits(1));
+        assertThat(totals.get("deleted").asInt()).isEqualTo(30);
+        assertThat(totals.get("counted").asInt()).isEqualTo(PLAYS - 30);
+    }
+
+    /** Kafka drops the group's offsets some time after the topic. */
+    @Test
+    @KnownBug(ids = "L103", shownBy = "the deleted records", byChance = true)
+    void soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan() throws IOException {
+        create("unwatched", 1);
+        produce("unwatched", n -> play("a" + n, EVE, ""));
+        send("unwatched", "--until-end").finish().ok();
+        makeAgain("unwatched", 30);
+
+        Cli.Run next = send("unwatched", "--until-end --json --refused refused-unwatched")
+                .finish();
+
+        assertThat(Json.MAPPER.readTree(next.out()).path("deleted").asInt(0))
+                .as("the deleted records")
+                .isEqualTo(30);
+    }
+
+    @Test
+    void aMemberWithoutPartitionsIsOwedATopicThatWasMadeAgainFromItsStart() throws IOException {
+        create("unheld", 1);
+        try (KafkaConsumer<String, String> other = holderOf("unheld", 1);
+                Cli.Run connector = send("unheld", "--json")) {
+            connector.await(() -> members("unheld") == 2);
+            makeAgainWhilePaused(connector, "unheld", 30);
+            connector.await(() -> connector.err().contains("made again"));
+            other.unsubscribe();
+            connector.finish().failsWith("offsets 0 to 29");
+        }
+    }
+
+    @Test
+    void untilEndGoesByTheEndOfATopicThatWasMadeAgain() throws IOException {
+        create("shorter", 1);
+        produce("shorter", n -> play("a" + n, EVE, ""));
+        produce("shorter", n -> play("b" + n, EVE, ""));
+        try (KafkaConsumer<String, String> other = holderOf("shorter", 1);
+                Cli.Run connector = send("shorter", "--until-end --json")) {
+            // The group cannot deal out the partition until the other member leaves.
+            connector.await(() -> members("shorter") == 2);
+            makeAgainWhilePaused(connector, "shorter", 0);
+            other.unsubscribe();
+            assertThat(connector.finish().json().get("counted").asInt()).isEqualTo(PLAYS);
+        }
+    }
+
+    private void makeAgainWhilePaused(Cli.Run connector, String topic, int deleted) throws IOException {
+        signal(connector, "STOP");
+        try {
+            makeAgain(topic, deleted);
+        } finally {
+            signal(connector, "CONT");
+        }
+    }
+
+    private void makeAgain(String topic, int deleted) {
+        join(admin.deleteTopics(List.of(topic)).all());
+        create(topic, 1);
+        produce(topic, n -> play("new" + n, EVE, ""));
+        deleteBefore(topic, deleted);
+    }
+
+    private int members(String group) {
+        return join(admin.describeConsumerGroups(List.of(group)).all())
+                .get(group)
+                .members()
+                .size();
     }
 
     @Test
@@ -481,8 +608,19 @@ class ConnectorIT {
     }
 
     private void deleteBefore(String topic, long offset) {
-        join(admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+        deleteBefore(new TopicPartition(topic, 0), offset);
+    }
+
+    private void deleteBefore(TopicPartition partition, long offset) {
+        join(admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
                 .all());
+    }
+
+    private int partitions(String topic) {
+        return join(admin.describeTopics(List.of(topic)).allTopicNames())
+                .get(topic)
+                .partitions()
+                .size();
     }
 
     private long committed(String group) {

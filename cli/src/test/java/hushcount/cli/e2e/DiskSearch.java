@@ -15,22 +15,27 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Reads every file of some nodes. */
+/** Reads every file of some nodes or folders. */
 final class DiskSearch {
     private DiskSearch() {}
 
     static boolean findsListeners(List<LocalNode> nodes, List<Play> plays) {
-        Genesis.HashKey key = listenerKey(nodes.getFirst());
-        List<String> hashes =
-                plays.stream().map(play -> listenerHash(key, play.user())).toList();
-        return !find(nodes, text -> hashes.stream().filter(text::contains)).isEmpty();
+        List<Path> folders = nodes.stream().map(node -> node.directory().root()).toList();
+        return findsListeners(folders, nodes.getFirst(), plays);
     }
 
-    static List<String> find(List<LocalNode> nodes, Function<String, Stream<String>> inFile) {
+    static boolean findsListeners(List<Path> folders, LocalNode anyNode, List<Play> plays) {
+        Genesis.HashKey key = listenerKey(anyNode);
+        List<String> hashes =
+                plays.stream().map(play -> listenerHash(key, play.user())).toList();
+        return !find(folders, text -> hashes.stream().filter(text::contains)).isEmpty();
+    }
+
+    static List<String> find(List<Path> folders, Function<String, Stream<String>> inFile) {
         try {
             List<String> found = new ArrayList<>();
-            for (LocalNode node : nodes) {
-                for (Path file : Directories.filesUnder(node.directory().root())) {
+            for (Path folder : folders) {
+                for (Path file : Directories.filesUnder(folder)) {
                     if (!file.endsWith("lock")) {
                         inFile.apply(Files.readString(file, StandardCharsets.ISO_8859_1))
                                 .forEach(found::add);
@@ -39,7 +44,7 @@ final class DiskSearch {
             }
             return found;
         } catch (IOException changedMeanwhile) {
-            return find(nodes, inFile);
+            return find(folders, inFile);
         }
     }
 

@@ -63,10 +63,9 @@ class EnduranceIT {
                     drill.publishUntil(
                             Collections.min(List.of(midnight, drill.now().plus(Duration.ofHours(4)))));
                 }
-                assertThat(DiskSearch.findsListeners(drill.cluster.nodes(), once))
-                        .isTrue();
+                assertThat(isOnDisk(drill, once)).isTrue();
                 drill.publishUntil(midnight.plus(PAST_LATENESS));
-                drill.await("erasure", () -> !DiskSearch.findsListeners(drill.cluster.nodes(), once));
+                drill.await("erasure", () -> !isOnDisk(drill, once));
                 drill.await("archives", () -> drill.metric(node, "counter_keys") == 0);
                 drill.awaitCheckpoints();
                 usage.add(usageOf(drill, node));
@@ -82,15 +81,22 @@ class EnduranceIT {
             List<Play> refused = Play.crowd(20, "late", "SE", START);
             assertThat(drill.tally.post(drill.api(Role.INGEST), refused)).containsOnly("late");
             drill.publishUntil(drill.now().plus(Duration.ofDays(1)));
-            drill.await(
-                    "erasure after a day of refusals only",
-                    () -> !DiskSearch.findsListeners(drill.cluster.nodes(), refused));
+            drill.await("erasure after a day of refusals only", () -> !isOnDisk(drill, refused));
         }
+    }
+
+    private static boolean isOnDisk(Drill drill, List<Play> plays) {
+        return DiskSearch.findsListeners(allOfNodes(drill), drill.node("n1"), plays);
     }
 
     private static List<String> secretsOnDisk(Drill drill) {
         return DiskSearch.find(
-                drill.cluster.nodes(), text -> SECRET.matcher(text).results().map(MatchResult::group));
+                allOfNodes(drill), text -> SECRET.matcher(text).results().map(MatchResult::group));
+    }
+
+    /** Also what lies beside the nodes' own folders. */
+    private static List<Path> allOfNodes(Drill drill) {
+        return List.of(drill.cluster.directory().resolve("nodes"));
     }
 
     private static Usage usageOf(Drill drill, LocalNode node) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
 import hushcount.fixtures.Lengthy;
+import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** When {@code export --follow} ends. */
+/** When the export of a range ends. */
 @Lengthy
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FollowIT {
@@ -29,6 +30,7 @@ class FollowIT {
         work = dir;
         cluster = LocalCluster.builder(dir.resolve("cluster"))
                 .nodes(1)
+                .settings(SettingsToml.parse("key = ['track', 'minute']"))
                 .testClock(START)
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
@@ -46,6 +48,13 @@ class FollowIT {
         Cli.in(work)
                 .run((Object[]) "export --dir cluster --follow --out old --from 2026-03-01 --to 2026-03-02".split(" "))
                 .failsWith("no minute of that range is published");
+    }
+
+    @Test
+    void withoutFollowSoDoesOnePastTheLatestReleaseEvenIfAFieldIsNamedMinute() {
+        Cli.in(work)
+                .run((Object[]) "export --dir cluster --out day --from 2026-03-06 --to 2026-03-06".split(" "))
+                .failsWith("Add --follow");
     }
 
     @Test

@@ -23,7 +23,12 @@ class KeyFileIT {
     private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
     private static final String SETTINGS = """
             privacy.epsilon = 1e7
-            rollups = [{key = ["artist", "region"], share = 0.2}, {key = ["region"], share = 0.2}]
+            rollups = [
+              {key = ["artist", "region"], share = 0.1},
+              {key = ["region"], share = 0.1},
+              {key = ["track", "artist"], share = 0.1},
+              {key = ["track", "region", "type"], share = 0.1},
+            ]
             """;
 
     private LocalCluster cluster;
@@ -38,11 +43,11 @@ class KeyFileIT {
                 .testClock(START)
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
-        run("admin catalogue store input.csv", "track,artist\nAda1,Ada\nBo1,Bo\nCy1,Cy\n")
+        run("admin catalogue store input.csv", "track,artist,label\nAda1,Ada,H\nBo1,Bo,K\nCy1,Cy,H\n")
                 .ok();
         run(
                         "send input.csv",
-                        "event_id,user,time,track,artist,region\n" + plays("Ada", 100) + plays("Bo", 200)
+                        "event_id,user,time,track,artist,region,type\n" + plays("Ada", 100) + plays("Bo", 200)
                                 + plays("Cy", 500))
                 .ok();
         cluster.setClock(START.plusSeconds(60));
@@ -78,6 +83,56 @@ class KeyFileIT {
                 .containsExactly("Ada 100", "Own 200");
     }
 
+    @Test
+    void aLabelThatWouldMakeAnotherKeyIsRefused() throws IOException {
+        String file = "region,track\nUS,mine\n";
+
+        run("get --catalogue input.csv --key region --group-by track", file).failsWith("--key region,track", "--field");
+        assertThat(run("get --catalogue input.csv --key region --group-by kind --field kind=track --format json", file)
+                        .json()
+                        .at("/rows/0/count")
+                        .asInt())
+                .isEqualTo(800);
+    }
+
+    @Test
+    void soIsOneThatWouldNarrowAnArtistToSomeTracksOrPickARollupUnasked() throws IOException {
+        String roster = "artist,region,label\nAda,US,H\nBo,US,H\n";
+        String artists = "get --catalogue input.csv --key artist,region --format json --group-by ";
+
+        run(artists + "label", roster).failsWith("--key artist,region,label", "--field");
+        assertThat(run(artists + "kind --field kind=label", roster)
+                        .json()
+                        .at("/rows/0/count")
+                        .asInt())
+                .isEqualTo(300);
+        run("get --catalogue input.csv --key artist --group-by region", roster).failsWith("--key artist,region");
+        run("get --catalogue input.csv --group-by type", "track,region,type\nAda1,US,single\n")
+                .failsWith("--key track,region,type");
+    }
+
+    @Test
+    void joinedArtistsBesideTheirTrackAreOneNameOnlyIfThatIsSaid() throws IOException {
+        String file = "track,artist\nDuet,Ada; Bo\n";
+
+        run("get --catalogue input.csv --key track,artist", file).failsWith("Ada; Bo", "--field artist=artist");
+        run("get --catalogue input.csv --key track,artist --field artist=artist", file)
+                .ok();
+    }
+
+    @Test
+    void aTracksJoinedArtistsAreNotTakenForOneKey() throws IOException {
+        String sum = "get --catalogue input.csv --key artist,region --sum --format json";
+
+        run(sum, "track,region,artist\nDuet,US,Ada; Bo\n").failsWith("Ada; Bo", "a record for each");
+        assertThat(run(sum, "track,region,artist\nAda1,US,Ada\nAda2,US,Ada\n")
+                        .json()
+                        .at("/sum/count")
+                        .asInt())
+                .isEqualTo(100);
+        run(sum, "region,artist\nUS,Ada; Bo\n").ok();
+    }
+
     private Cli.Run run(String command, String input) throws IOException {
         Files.writeString(work.resolve("input.csv"), input);
         return Cli.in(work).run((Object[]) (command + " --dir cluster").split(" "));
@@ -85,7 +140,7 @@ class KeyFileIT {
 
     private static String plays(String artist, int listeners) {
         return IntStream.range(0, listeners)
-                .mapToObj(n -> "e,%1$s%2$d,%3$s,%1$s1,%1$s,US\n".formatted(artist, n, START))
+                .mapToObj(n -> "e,%1$s%2$d,%3$s,%1$s1,%1$s,US,play\n".formatted(artist, n, START))
                 .collect(Collectors.joining());
     }
 }

@@ -25,6 +25,9 @@ import java.util.zip.CRC32C;
  * follows, of each row's hash of that cell above its offset, sorted. Then come the {@link Summary}, its length and the version.
  */
 public final class Catalogue {
+    /** Between an item's artists in an answer. Names have commas and ampersands of their own. */
+    public static final String VALUE_SEPARATOR = "; ";
+
     public static final String RELEASED = "released";
     public static final List<String> DETAILS = List.of("title", "artist", "album", "label", RELEASED);
     public static final Catalogue EMPTY =

@@ -106,6 +106,7 @@ final class Calendar {
                 settings.retentionDays(),
                 counterShards,
                 0,
+                0,
                 false,
                 null,
                 List.of());
@@ -242,7 +243,9 @@ final class Calendar {
         Topology old = state.topology();
         Progress progress = state.progress();
         Schedule days = state.schedule()
-                .withPast(state.schedule().expired(), state.view().unrecordedDaysThrough(day))
+                .withPast(
+                        state.schedule().expired(),
+                        IntStream.concat(state.view().unrecordedDaysThrough(day), daysOfUnknownPredecessor(state, day)))
                 .with(state.view().lostBefore(day));
         return closeThrough(state.with(days), day)
                 .with(new Topology(
@@ -259,6 +262,14 @@ final class Calendar {
                         progress.testClockMillis(),
                         progress.copied() ? minute - 1 : progress.lostThroughMinute()))
                 .with(state.policy().withNextLedgerId(firstId + ledgers.size()));
+    }
+
+    /** A cluster that has not begun abandons days because a lost one ran on them. With no backup, nothing else says so. */
+    private static IntStream daysOfUnknownPredecessor(ControllerState state, int lastDay) {
+        return state.progress().holds(Progress.Hold.UNBEGUN)
+                        && state.schedule().expired().isEmpty()
+                ? IntStream.rangeClosed(Minutes.day(state.progress().nextMinute()), lastDay)
+                : IntStream.empty();
     }
 
     private static ControllerState closeThrough(ControllerState state, int lastDay) {

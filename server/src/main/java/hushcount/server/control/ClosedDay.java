@@ -13,13 +13,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The controller's part of a day's backup: the plan with its secret, and the last publication.
+ * The controller's part of a day's backup: the plan with its secret, and the last publication. It leaves out which shards
+ * were given up, since one may have turned up by the time of a restore.
  *
  * @param firstMinute of the day's releases, which stored formats 1 and 2 have only here
  */
 record ClosedDay(Day day, int firstMinute) {
     ClosedDay {
-        day = day.orWith(day.counterShards(), firstMinute);
+        day = day.orWith(day.counterShards(), firstMinute).withGivenUp(List.of());
     }
 
     ClosedDay(Day day) {

@@ -123,13 +123,28 @@ record ControllerBackup(
         int own = Minutes.day(old.firstMinute());
         int first = spending.stream().mapToInt(Spending::firstDay).min().orElse(own);
         // The lost cluster may have run on while this one waited.
-        int end = state.progress().holds(Progress.Hold.UNBEGUN) ? Math.max(own, takenDay()) : own;
+        int end = isWaiting(state.progress()) ? Math.max(own, takenDay()) : own;
         if (first >= Minutes.day(old.firstPossibleMinute()) && end == own) {
             return state;
         }
+        LostDays lost = old.lost().and(LostDays.between(Math.min(first, own), end));
         int firstRetained = Math.max(old.firstRetainedDay(), Math.min(own, Retention.firstAdmittedDay(state)));
-        return state.with(old.with(old.lost().and(LostDays.between(Math.min(first, own), end)))
-                .retainingFrom(firstRetained));
+        int firstMinute = first == own ? Math.min(old.firstMinute(), startOn(own)) : old.firstMinute();
+        if (lost.equals(old.lost()) && firstRetained == old.firstRetainedDay() && firstMinute == old.firstMinute()) {
+            return state;
+        }
+        return state.with(old.withDays(firstMinute, old.days()).with(lost).retainingFrom(firstRetained));
+    }
+
+    /** Whether a new cluster has yet to begin. An earlier backup may have turned its hold into the other. */
+    private static boolean isWaiting(Progress progress) {
+        return progress.holds(Progress.Hold.UNBEGUN)
+                || (progress.holds(Progress.Hold.RESTORED) && progress.published() == null && !progress.rolledBack());
+    }
+
+    /** When the backup's cluster began on its first day, at the earliest. An abandonment has moved the origin on. */
+    private int startOn(int firstDay) {
+        return Minutes.day(originMinute) == firstDay ? originMinute : Minutes.firstOf(firstDay);
     }
 
     private Policy mergedPolicy(ControllerState state) {
@@ -145,7 +160,7 @@ record ControllerBackup(
 
     /**
      * A removed node is a member again after a rollback, or if the cluster is created anew with it. The cluster runs on it, so it
-     * cannot be refused at once. It is drained if as many nodes stay as the backup had, and else waits to be replaced.
+     * cannot be refused at once. It is drained if enough nodes stay for every copy, and else waits to be replaced.
      */
     private Policy withReturnedNodesRevoked(Policy policy, Roster roster) {
         List<String> returned = roster.nodes().stream()
@@ -154,13 +169,13 @@ record ControllerBackup(
                 .filter(node -> !policy.draining().contains(node)
                         && !policy.revokedMembers().contains(node))
                 .toList();
-        int staying = roster.nodes().size()
+        int spare = roster.nodes().size()
                 - policy.draining().size()
                 - policy.revokedMembers().size()
-                - returned.size();
-        boolean canLeave =
-                !nodes.isEmpty() && staying >= Math.max(Placements.COPIES, nodes.size() - leavingNodes.size());
-        return canLeave ? policy.withMoreDraining(returned) : policy.withMoreRevokedMembers(returned);
+                - Placements.COPIES;
+        int leaving = Math.clamp(spare, 0, returned.size());
+        return policy.withMoreDraining(returned.subList(0, leaving))
+                .withMoreRevokedMembers(returned.subList(leaving, returned.size()));
     }
 
     /** The members that the backup has as removed. */

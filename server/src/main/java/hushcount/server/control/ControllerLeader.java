@@ -83,7 +83,8 @@ final class ControllerLeader {
             log.commit(Calendar.noticeRollback(state(), heartbeat.seenMinute(), heartbeat.seenVersion()));
             NodeReport report = heartbeat.report();
             if (nodeReports.hear(
-                    heartbeat.seenVersion() > state().topology().newestRescue() ? report : report.withoutCounters())) {
+                    heartbeat.seenVersion() > state().topology().newestRescue() ? report : report.withoutCounters(),
+                    heartbeat.seenVersion())) {
                 planning.noteNewReport();
             }
         }
@@ -106,7 +107,8 @@ final class ControllerLeader {
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
         if (now.isPresent()) {
-            log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong())));
+            log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong()))
+                    .map(next -> CounterPlanner.avoidSilentNodes(state(), next, nodeReports)));
         }
         long awaitedMillis = Math.max(lagMillis(now), punctuality.waitedMillis(steadyMillis()));
         planning.runIfDue(lagMillis(now) >= 0 ? OptionalLong.of(awaitedMillis) : OptionalLong.empty());

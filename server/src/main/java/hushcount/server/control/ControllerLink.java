@@ -61,7 +61,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         views = new ViewFollower(env, peers, rosters, heads, leader, this::reportSoon);
         head = new CellHead(env, peers, rosters, heads, leader, views);
         keeper = new Worker(env, "roster", this::keepFiles);
-        witness = new Witness(self, directory);
+        witness = new Witness(self, directory, env::nanoTime);
         orders = new OfflineOrders(directory);
         witnesses = new WitnessQuorum(peers);
         adopter = new Worker(env, "witness-adopter", this::adoptWitness);

@@ -291,6 +291,8 @@ public final class ControllerService implements AutoCloseable {
                 LOG.info(
                         "The controller's leader starts over: {}",
                         String.valueOf(e.getCause() == null ? e : e.getCause()));
+                // Any caller ends the usual rest, so a lasting failure would spin.
+                env.sleep(IDLE_STEP);
             }
         }
         leadership = null;

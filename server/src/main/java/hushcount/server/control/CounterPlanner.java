@@ -9,6 +9,7 @@ import hushcount.server.view.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,27 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
 
     /** Adds shards until there are so many. They count nothing until a day's plan has them, and move at no cost until then. */
     static ControllerState grow(ControllerState state, int counterShards) {
+        return grow(state, counterShards, _ -> false);
+    }
+
+    /**
+     * Keeps the shards that a change adds off silent nodes, as far as others can take them. A new leader has yet to hear
+     * from anyone, so it also avoids those that hold no counts, as a dead node soon does.
+     */
+    static ControllerState avoidSilentNodes(ControllerState before, ControllerState after, NodeReports nodeReports) {
+        List<Placement> old = before.topology().counters();
+        Topology grown = after.topology();
+        if (grown.counters().size() == old.size()) {
+            return after;
+        }
+        Predicate<String> silent = node -> nodeReports.isSilent(node)
+                || (!nodeReports.up(node)
+                        && old.stream()
+                                .noneMatch(placement -> placement.target().contains(node)));
+        return after.with(grow(before, grown.counters().size(), silent).topology());
+    }
+
+    private static ControllerState grow(ControllerState state, int counterShards, Predicate<String> silent) {
         Topology old = state.topology();
         if (counterShards <= old.counters().size()) {
             return state;
@@ -27,9 +49,14 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
         List<NodeAddress> staying = old.roster().nodes().stream()
                 .filter(node -> !state.policy().draining().contains(node.id()))
                 .toList();
+        List<NodeAddress> holders = old.roster().withoutSpared(staying);
+        long heard = holders.stream().filter(node -> !silent.test(node.id())).count();
         List<Placement> added = Placements.spread(
                 old.roster(),
-                old.roster().withoutSpared(staying),
+                holders.stream()
+                        .sorted(Comparator.comparing(node -> silent.test(node.id())))
+                        .limit(Math.max(Placements.COPIES, heard))
+                        .toList(),
                 counterShards - old.counters().size());
         return state.with(old.withCounters(
                 Stream.concat(old.counters().stream(), added.stream()).toList()));
@@ -82,7 +109,7 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
         boolean saved = successors.stream().allMatch(node -> hasSavedAllReleases(counterShard, node));
         if (saved
                 && complete(counterShard, successors)
-                && placement.leaving().stream().noneMatch(node -> drainsUnknownDay(counterShard, node))) {
+                && placement.leaving().stream().noneMatch(node -> holdsUnwantedDay(counterShard, node))) {
             return Placement.on(placement.target());
         }
         if (saved && successors.stream().allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node))) {
@@ -97,16 +124,32 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
     /** The copy that it replaces may be one of the two that have the newest on disk. */
     private boolean hasSavedAllReleases(int counterShard, String node) {
         return nodeReports
-                .counter(node, counterShard)
-                .filter(copy -> copy.durableMinute() >= copy.firstMinute() - 1)
+                .informedCounter(node, counterShard)
+                .filter(copy -> copy.durableMinute() >= state.progress().nextMinute() - 1)
                 .isPresent();
     }
 
     /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */
     private boolean mayHoldMore(int counterShard, String node) {
         return nodeReports.up(node)
-                ? nodeReports.counter(node, counterShard).isEmpty() || drainsUnknownDay(counterShard, node)
+                ? nodeReports.informedCounter(node, counterShard).isEmpty() || holdsUnwantedDay(counterShard, node)
                 : !state.isGivenUp(node);
+    }
+
+    /** Successors call themselves complete without such a day. */
+    private boolean holdsUnwantedDay(int counterShard, String node) {
+        return drainsUnknownDay(counterShard, node) || mayHoldGivenUpDay(counterShard, node);
+    }
+
+    /** Nothing waits for a silent node here, since one that returns hands such a day over by itself. */
+    private boolean mayHoldGivenUpDay(int counterShard, String node) {
+        return nodeReports.up(node)
+                && state.schedule().days().stream()
+                        .anyMatch(day -> day.givenUpShards().contains(counterShard))
+                && nodeReports
+                        .informedCounter(node, counterShard)
+                        .map(CounterCopy::holdsGivenUpDay)
+                        .orElse(true);
     }
 
     /**
@@ -126,7 +169,8 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
     /** Releases count on arriving copies too, so one is dropped only beside a whole copy, and else leaves as a member does. */
     private Placement callOff(int counterShard, Placement placement, List<String> stuck) {
         List<String> members = new ArrayList<>(placement.members());
-        if (members.stream().noneMatch(node -> complete(counterShard, List.of(node)))) {
+        if (members.stream().noneMatch(node -> complete(counterShard, List.of(node)))
+                || stuck.stream().anyMatch(node -> mayHoldGivenUpDay(counterShard, node))) {
             members.addAll(stuck);
         }
         List<String> target = Stream.concat(
@@ -156,7 +200,7 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
     private boolean complete(int counterShard, List<String> nodes) {
         return nodes.stream()
                 .allMatch(node -> nodeReports
-                        .counter(node, counterShard)
+                        .informedCounter(node, counterShard)
                         .filter(CounterCopy::complete)
                         .isPresent());
     }

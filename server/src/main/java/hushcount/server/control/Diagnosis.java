@@ -78,15 +78,20 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
             return withheld(
                     "The day has no plan and no secret yet.", List.of(), "Check the clocks of the controller's nodes.");
         }
-        List<String> unsealed = state.topology().ledgers().stream()
+        List<LedgerShard> unsealed = state.topology().ledgers().stream()
                 .filter(shard -> nodeReports.copiesOf(shard).stream().noneMatch(copy -> copy.sealedMinute() >= minute))
-                .map(shard -> "ledger " + shard.id())
                 .toList();
         if (!unsealed.isEmpty()) {
+            boolean allUp = unsealed.stream()
+                    .flatMap(shard -> shard.placement().holders().stream())
+                    .allMatch(nodeReports::up);
             return withheld(
                     "These ledger shards have not sealed the minute: most of their copies are down or waiting for the others, or their nodes' clocks disagree.",
-                    unsealed,
-                    "Bring their nodes back. If one cannot come back, run `hushcount admin declare-dead`. If two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
+                    unsealed.stream().map(shard -> "ledger " + shard.id()).toList(),
+                    (allUp
+                                    ? "Their nodes are all up, so see the problems listed, and check their links, disks and clocks."
+                                    : "Bring their nodes back. If one cannot come back, run `hushcount admin declare-dead`.")
+                            + " Only if two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
                             + ABANDON + ".");
         }
         Publication agreed = progress.agreed();

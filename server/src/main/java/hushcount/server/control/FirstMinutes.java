@@ -54,9 +54,7 @@ final class FirstMinutes {
         int origin = last.origin().join();
         Schedule old = state.schedule();
         List<Day> days = old.days().stream()
-                .map(day -> last.closing().equals(day.closing()) && origin > day.firstMinute()
-                        ? day.beginningAt(origin)
-                        : day)
+                .map(day -> last.closing().equals(day.closing()) ? day.beginningNoEarlierThan(origin) : day)
                 .toList();
         return days.equals(old.days())
                 ? Optional.empty()

@@ -9,6 +9,7 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
+import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,11 @@ final class NodeReports {
     private static final long LEASE_OUT_AFTER_MILLIS = ClusterView.LEASE.toMillis() + 5000;
 
     private record Heard(
-            NodeReport report, long atMillis, Map<Integer, LedgerCopy> ledgers, Map<Integer, CounterCopy> counters) {}
+            NodeReport report,
+            long seenVersion,
+            long atMillis,
+            Map<Integer, LedgerCopy> ledgers,
+            Map<Integer, CounterCopy> counters) {}
 
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Long> awaitedSince = new HashMap<>();
@@ -40,6 +45,7 @@ final class NodeReports {
     private final Stragglers stragglers = new Stragglers();
 
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
+    private final CounterDuties counterDuties = new CounterDuties();
     private List<String> doubted = List.of();
     private long nowMillis;
     private long silentAfterMillis;
@@ -60,8 +66,12 @@ final class NodeReports {
         }
     }
 
-    /** Returns whether the report says anything new. */
-    boolean hear(NodeReport report) {
+    /**
+     * Returns whether the report says anything new.
+     *
+     * @param seenVersion it was made under this view or a newer one
+     */
+    boolean hear(NodeReport report, long seenVersion) {
         boolean news = report(report.node()).filter(report::equals).isEmpty();
         if (awaitedSince.containsKey(report.node())) {
             report.ledgers().stream()
@@ -77,6 +87,7 @@ final class NodeReports {
                     report.node(),
                     new Heard(
                             report,
+                            seenVersion,
                             nowMillis,
                             report.ledgers().stream().collect(Collectors.toMap(LedgerCopy::shard, copy -> copy)),
                             report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
@@ -86,8 +97,8 @@ final class NodeReports {
 
     /** After a rescue, digests that were reported before it may come from rows that are lost. */
     void forgetCounters() {
-        heard.replaceAll(
-                (_, last) -> new Heard(last.report().withoutCounters(), last.atMillis(), last.ledgers(), Map.of()));
+        heard.replaceAll((_, last) -> new Heard(
+                last.report().withoutCounters(), last.seenVersion(), last.atMillis(), last.ledgers(), Map.of()));
     }
 
     /** Notes the nodes whose witnesses cannot vouch, when that leaves too few. */
@@ -138,8 +149,9 @@ final class NodeReports {
         return gone(node) || stragglers.includes(node, counterShard, nowMillis);
     }
 
-    void watchMoves(Topology topology) {
-        slowNewcomers.watch(topology, this::isLed, this::lacksDiskForCounts, nowMillis);
+    void watchMoves(View view) {
+        slowNewcomers.watch(view.topology(), this::isLed, this::lacksDiskForCounts, nowMillis);
+        counterDuties.watch(view);
     }
 
     /** Whether a node has lately failed to finish a move. */
@@ -203,15 +215,25 @@ final class NodeReports {
         return recent(node).map(last -> last.counters().get(shard));
     }
 
+    /** The same, if the node knew the shard's present holders and days. Only on such a report may a copy be dropped. */
+    Optional<CounterCopy> informedCounter(String node, int shard) {
+        return recent(node)
+                .filter(last -> counterDuties.areKnownAt(last.seenVersion(), shard))
+                .map(last -> last.counters().get(shard));
+    }
+
     List<LedgerCopy> copiesOf(LedgerShard shard) {
         return shard.placement().holders().stream()
                 .flatMap(node -> ledger(node, shard.id()).stream())
                 .toList();
     }
 
-    /** A leader that has lost its majority takes a moment to notice. */
+    /** A leader that has lost its majority takes a moment to notice, and a survivor may still lead the group that was written off. */
     boolean isLed(LedgerShard shard) {
-        return copiesOf(shard).stream().anyMatch(LedgerCopy::leader) && hasMajorityUp(shard);
+        return copiesOf(shard).stream()
+                        .anyMatch(copy -> copy.leader()
+                                && (!shard.leftToSurvivor() || copy.members().size() == 1))
+                && hasMajorityUp(shard);
     }
 
     boolean hasMajorityUp(LedgerShard shard) {

@@ -197,6 +197,9 @@ final class Planner {
         if (hasSplit(shard, nodeReports)) {
             return shard.halves();
         }
+        if (awaitsSurvivor(shard, nodeReports)) {
+            return List.of(shard);
+        }
         List<String> committed = nodeReports.copiesOf(shard).stream()
                 .filter(LedgerCopy::leader)
                 .findFirst()
@@ -208,8 +211,14 @@ final class Planner {
         return List.of(whole ? settled.withRescueEnded() : settled);
     }
 
+    /** Neither a split nor a small cluster may end a rescue's order before its survivor has obeyed it and passed its check. */
+    private static boolean awaitsSurvivor(LedgerShard shard, NodeReports nodeReports) {
+        return shard.leftToSurvivor() && !nodeReports.isLed(shard);
+    }
+
     private static boolean hasSplit(LedgerShard shard, NodeReports nodeReports) {
         return shard.splitChild() != 0
+                && !awaitsSurvivor(shard, nodeReports)
                 && nodeReports.copiesOf(shard).stream()
                         .anyMatch(copy -> copy.children().contains(shard.splitChild()));
     }

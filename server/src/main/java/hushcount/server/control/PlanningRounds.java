@@ -78,7 +78,7 @@ final class PlanningRounds {
         long start = steadyMillis();
         unplannedReport = false;
         plannedVersion = log.state().version();
-        nodeReports.watchMoves(log.state().topology());
+        nodeReports.watchMoves(log.state().view());
         Optional<ControllerState> next = Planner.next(log.state(), nodeReports, voters);
         long end = steadyMillis();
         long gap = NodeReports.heartbeat(roster().nodes().size()).toMillis() / PLANS_PER_HEARTBEAT;

@@ -25,7 +25,7 @@ final class Protocol {
     /**
      * It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day.
      *
-     * @param shardsAreIn each counter shard was seen to have an archive that reaches the day's last release
+     * @param shardsAreIn each counter shard was seen to have two archives that reach the day's last release
      */
     record Restoration(String operator, ClosedDay day, boolean shardsAreIn) {}
 

@@ -182,7 +182,11 @@ record ViewPatch(
 
     private Schedule merge(Schedule old, Schedule changes) {
         TreeMap<Integer, Day> days = new TreeMap<>();
-        Stream.concat(old.days().stream(), changes.days().stream()).forEach(day -> days.put(day.number(), day));
+        // Under the older formats, every day followed the schedule's first minute as that moved. So the view that they
+        // leave
+        // must not depend on the version from which their log is replayed.
+        Stream<Day> kept = old.days().stream().map(day -> firstStoredDay == null ? day.withoutFirstMinute() : day);
+        Stream.concat(kept, changes.days().stream()).forEach(day -> days.put(day.number(), day));
         List<Day> stored =
                 List.copyOf(days.tailMap(Objects.requireNonNullElse(firstStoredDay, changes.firstRetainedDay()))
                         .values());

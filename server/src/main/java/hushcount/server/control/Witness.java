@@ -11,11 +11,14 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.store.IdentifiedFile;
+import hushcount.server.store.UnreadableFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +34,16 @@ import org.slf4j.LoggerFactory;
  *   <li>It ceases to when its file is not the one that it wrote, which the {@link FileIdentity} shows; when the data beside
  *       it ran with another witness; and when it hears that another folder of this node was adopted since.
  * </ul>
+ *
+ * <p>While its file cannot be read it gives no answer, since it could record nothing without losing what the file holds.
  */
 final class Witness {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final FileFormat FORMAT = new FileFormat("HCWT", 3);
     private static final FileFormat WITHOUT_IDENTITY = new FileFormat("HCWT", 1);
+
+    /** A read error that lasts so long is taken for a bad sector. */
+    private static final Duration LONGEST_UNREAD = Duration.ofMinutes(5);
 
     /** Which witnesses that do not vouch are to do so from now on. */
     enum Adopt {
@@ -64,20 +72,22 @@ final class Witness {
     private final String self;
     private final Path file;
     private final Path mark;
+    private final LongSupplier steadyNanos;
+    private final long startNanos;
     private volatile Answer state = new Answer(0, false, Generations.NONE);
     private String lineage = "";
+    private boolean unread = true;
 
-    Witness(String self, NodeDirectory directory) throws IOException {
+    Witness(String self, NodeDirectory directory, LongSupplier steadyNanos) throws IOException {
+        this.steadyNanos = steadyNanos;
+        startNanos = steadyNanos.getAsLong();
         this.self = self;
         file = directory.witness();
         mark = directory.data().resolve("witnessed");
-        if (Files.exists(file)) {
-            load();
-        }
-        if (Files.exists(mark) && !vouches()) {
-            LOG.warn(
-                    "{} is a copy, is missing or has not followed this data, so only other nodes can show that this folder is not old",
-                    file);
+        try {
+            readOnce();
+        } catch (UnreadableFileException e) {
+            LOG.warn("{}. It is tried again for {} minutes.", e.getMessage(), LONGEST_UNREAD.toMinutes());
         }
     }
 
@@ -91,6 +101,11 @@ final class Witness {
 
     /** Makes the minute durable unless a later one is. */
     synchronized Answer record(Request request) {
+        try {
+            readOnce();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         int minute = Math.max(minute(), request.minute());
         Generations known = state.generations().merge(request.generations());
         boolean vouches = vouches() && known.of(self) == state.generations().of(self);
@@ -122,6 +137,22 @@ final class Witness {
         }
     }
 
+    private void readOnce() throws IOException {
+        if (!unread) {
+            return;
+        }
+        // A file of which the disk says nothing is not missing.
+        if (!Files.notExists(file)) {
+            load();
+        }
+        unread = false;
+        if (Files.exists(mark) && !vouches()) {
+            LOG.warn(
+                    "{} is a copy, is missing or has not followed this data, so only other nodes can show that this folder is not old",
+                    file);
+        }
+    }
+
     private void load() throws IOException {
         try {
             FileFormat format = ChecksummedInput.formatOf(file, FORMAT);
@@ -150,6 +181,10 @@ final class Witness {
                 write(state, true);
             }
         } catch (DamagedFileException e) {
+            if (e instanceof UnreadableFileException
+                    && steadyNanos.getAsLong() - startNanos < LONGEST_UNREAD.toNanos()) {
+                throw e;
+            }
             LOG.warn("{} is damaged, and is written anew", file);
             // The mark keeps it from passing for the witness of an unused folder.
             mark();
@@ -169,6 +204,7 @@ final class Witness {
             mark();
         }
         state = next;
+        unread = false;
     }
 
     private String markFor(Path markFile) throws IOException {

@@ -118,13 +118,16 @@ final class Copies implements AutoCloseable {
         }
     }
 
-    /** The controller ends a move only once the successors have every day, but a rollback takes a shard away unchecked. */
+    /** The controller ends a move only once the successors have every day that is not given up. A rollback checks nothing. */
     private void letGo(View view, int shard) throws IOException {
         ShardDirectory folder = new ShardDirectory(directory(shard));
         Long held = heldAtVersion.get(shard);
         // The leap may begin at an older version than this node has seen.
         boolean movedInThisHistory = held != null && view.version() - held < View.ROLLBACK_LEAP / 2;
-        if (movedInThisHistory || Handover.daysInDoubt(view, shard, folder).isEmpty()) {
+        List<Integer> unchecked = movedInThisHistory
+                ? Handover.givenUpDays(view, shard, folder)
+                : Handover.daysInDoubt(view, shard, folder);
+        if (unchecked.isEmpty()) {
             folder.deleteAfterMove(view.schedule());
         } else {
             folder.deleteExpired(view.schedule());

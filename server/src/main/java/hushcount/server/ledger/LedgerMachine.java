@@ -54,6 +54,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         /** Takes over a directory with the first snapshot of a new shard, durably, and the same state in memory. */
         void childBorn(int child, Path snapshot, Ledger state) throws IOException;
 
+        /** Without the lock. Whether that snapshot, or a later one of the child, is safe on this node's disk. */
+        boolean holdsChild(int child) throws IOException;
+
         /** Gives that state away, if it is still there. */
         Optional<Ledger> claimFirstState(int child);
     }
@@ -292,7 +295,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             entries.forEach(entry -> {
                 Ledger.Effects effects = folded.apply(Entry.decode(entry));
                 try (Ledger.Split split = effects.split()) {
-                    if (split != null && !seeded.contains(split.child())) {
+                    // The split may not be committed, so a fold cannot seed its child.
+                    if (split != null && !seeded.contains(split.child()) && !surroundings.holdsChild(split.child())) {
                         throw new IOException("it cannot erase its listeners, since its log holds an unfinished split");
                     }
                 }

@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
+import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
@@ -134,16 +135,20 @@ final class LedgerReplicas {
     }
 
     private void keep(View view, LedgerShard shard) throws IOException, InterruptedException {
-        LedgerShard.Rescue order = shard.rescue();
         if (shard.lastRescue() == 0 || Files.exists(receipt(shard))) {
             open(view, shard);
             return;
         }
-        if (order == null || !order.survivor().equals(self)) {
+        if (!shard.goesOnFrom(self)) {
+            // A copy of the parent that was written off can seed this shard until it has stopped.
+            if (leaving.containsKey(shard.parent())) {
+                return;
+            }
             // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
             LOG.info("Removing any copy of ledger {} that this node has from before its rescue", shard.id());
             leave(shard.id(), copies.remove(shard.id()), false);
-        } else if (shard.placement().members().size() == 1) {
+            surroundings.claimFirstState(shard.id()).ifPresent(Ledger::close);
+        } else if (shard.rescue() != null && shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
             try {
                 env.await(open(view, shard).continueAlone(), FOR_RESCUE);

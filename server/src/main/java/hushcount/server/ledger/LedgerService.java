@@ -313,6 +313,11 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
+        public boolean holdsChild(int child) throws IOException {
+            return raft.isSeeded(child);
+        }
+
+        @Override
         public Optional<Ledger> claimFirstState(int child) {
             return splits.claimFirstState(child);
         }

@@ -51,7 +51,7 @@ public final class Readiness implements BooleanSupplier {
     public synchronized boolean getAsBoolean() {
         View view = views.current();
         if (!ready && view != null) {
-            ready = hasWaitedIdly() || hasCaughtUp(view);
+            ready = (hasWaitedIdly() || hasCaughtUp(view)) && controllerCopyWorks(view);
         }
         return ready
                 && views.knowsTokens()
@@ -68,6 +68,11 @@ public final class Readiness implements BooleanSupplier {
         return clock.nanoTime() - idleSinceNanos > LONGEST_IDLE_WAIT.toNanos();
     }
 
+    /** No wait makes up for it. That cannot keep all nodes from being ready, since a view comes from a majority of these copies. */
+    private boolean controllerCopyWorks(View view) {
+        return !view.topology().roster().controller().members().contains(self) || controllerReady.getAsBoolean();
+    }
+
     private boolean hasCaughtUp(View view) {
         NodeReport report = reports.get();
         long ledgers = view.topology().ledgers().stream()
@@ -76,11 +81,7 @@ public final class Readiness implements BooleanSupplier {
         long counters = view.topology().counters().stream()
                 .filter(placement -> placement.heldBy(self))
                 .count();
-        return (!view.topology().roster().controller().members().contains(self) || controllerReady.getAsBoolean())
-                && report.ledgers().stream()
-                                .filter(NodeReport.LedgerCopy::ready)
-                                .count()
-                        >= ledgers
+        return report.ledgers().stream().filter(NodeReport.LedgerCopy::ready).count() >= ledgers
                 && report.counters().stream()
                                 .filter(NodeReport.CounterCopy::complete)
                                 .count()

@@ -24,7 +24,7 @@ public final class PeerMethod {
     public static final int RAFT_BACKLOG = 8;
     /** From a member that answers no call: how far it is, for a restart gate. */
     public static final int RAFT_TESTIMONY = 7;
-    /** A restart gate's {@link #RAFT_STANDING} for a third node, to be passed on. */
+    /** A {@link #RAFT_STANDING} or {@link #RAFT_FOLD} for a third node, to be passed on. */
     public static final int RAFT_DETOUR = 25;
 
     /** To a group's leader, from a member that is about to stop while another is silent. */

@@ -244,13 +244,10 @@ final class Appender extends LogAppenderBase {
         }
         long now = System.nanoTime();
         var reply = parts.link().call(method, node, request.build(), AppendEntriesReplyProto.parser());
-        var _ = reply.whenComplete((_, failure) -> {
-            // Here, since the lead and this thread may be gone by then.
-            if (failure == null && method == GroupLink.Method.HEARTBEAT) {
-                stalls.waitedSince(now);
-            }
-            wakeUps.release();
-        });
+        if (method == GroupLink.Method.HEARTBEAT) {
+            stalls.time(node, reply);
+        }
+        var _ = reply.whenComplete((_, _) -> wakeUps.release());
         return new Call(lastIndex, now, reply);
     }
 

@@ -6,20 +6,28 @@ import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks for replicas' standings by way of another node, and so round a cut link. That node keeps nothing, so each answer is
+ * Asks for replicas' standings and folds' votes by way of another node, and so round a cut link. That node keeps nothing, so each answer is
  * taken after its question was sent, as a direct one is.
  */
 record Detour(Peers direct, String relay) implements Peers {
+    private static final Set<Integer> QUESTIONS = Set.of(PeerMethod.RAFT_STANDING, PeerMethod.RAFT_FOLD);
+
     /** Has this node pass on the others' questions. */
     static void serve(Peers peers, Tuning tuning) {
         peers.register(PeerMethod.RAFT_DETOUR, wrapped -> {
             var in = new ByteReader(wrapped);
             in.expectVersion(GroupLink.VERSION, "a question to be passed on");
-            return peers.call(
-                    Lane.CONTROL, in.readString(), PeerMethod.RAFT_STANDING, in.readBytes(), tuning.electionTimeout());
+            int method = in.readByte();
+            if (!QUESTIONS.contains(method)) {
+                throw new IllegalArgumentException("method " + method + " is not passed on");
+            }
+            Duration timeout = Duration.ofMillis(
+                    Math.min(in.readVarlong(), tuning.patience().toMillis()));
+            return peers.call(Lane.CONTROL, in.readString(), method, in.readBytes(), timeout);
         });
     }
 
@@ -30,11 +38,13 @@ record Detour(Peers direct, String relay) implements Peers {
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-        if (method != PeerMethod.RAFT_STANDING) {
+        if (!QUESTIONS.contains(method)) {
             return direct.call(lane, node, method, request, timeout);
         }
         byte[] wrapped = new ByteWriter()
                 .writeByte(GroupLink.VERSION)
+                .writeByte(method)
+                .writeVarint(timeout.toMillis())
                 .writeString(node)
                 .writeBytes(request)
                 .toByteArray();

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.env.Environment;
 import hushcount.server.raft.FoldReport.Folded;
 import hushcount.server.raft.FoldReport.Question;
 import hushcount.server.raft.FoldReport.Unfolded;
@@ -8,9 +9,10 @@ import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * replicas hold a round of Raft in which a fold stands for a log:
  *
  * <ol>
- *   <li>The one with the newest fold collects votes for a new term, which go into Ratis's own file.
+ *   <li>The one with the newest fold collects votes for a new term, which go into Ratis's own file. If it does not, the
+ *       others take turns.
  *   <li>It moves its fold one entry on, into that term. Its voters copy that in place of their own.
  *   <li>Once a majority holds it, it is committed, and becomes an ordinary snapshot.
  * </ol>
@@ -37,17 +40,24 @@ final class FoldElection {
     private final ReplicaFiles files;
     private final SnapshotFetcher fetcher;
     private final Folding folding;
+    private final FoldSurvey survey;
     private volatile boolean underWay;
+    private long sitting;
     /** Only one given since {@link #begin} counts, since a disk may have forgotten a later one. */
     private Vote vote = Vote.NONE;
 
-    private volatile @Nullable ReplicaStanding told;
+    private volatile @Nullable Folded told;
+    /** Since when it could have stood. */
+    private long waitingSinceNanos;
+    /** Each of its own turns makes the next wait longer, so that a slow copy is not cut short for ever. */
+    private long turnsTaken;
 
     FoldElection(ReplicaParts parts, SnapshotFetcher fetcher, Folding folding) {
         this.parts = parts;
         this.files = parts.files();
         this.fetcher = fetcher;
         this.folding = folding;
+        this.survey = new FoldSurvey(parts.link());
     }
 
     boolean isUnderWay() {
@@ -58,12 +68,15 @@ final class FoldElection {
     synchronized void begin() {
         vote = Vote.NONE;
         told = null;
+        sitting = Environment.SYSTEM.random().nextLong();
+        waitingSinceNanos = System.nanoTime();
+        turnsTaken = 0;
         underWay = true;
     }
 
-    /** For the others' restart gates. It has acknowledged no more than its last answer shows. */
+    /** For the others' restart gates, from its last answer. */
     Optional<ReplicaStanding> testimony() {
-        return Optional.ofNullable(told).filter(_ -> underWay).map(standing -> standing.stoppedAt(standing.last()));
+        return Optional.ofNullable(told).filter(_ -> underWay).map(Folded::testimony);
     }
 
     /** Must precede any other change of the files. */
@@ -81,14 +94,14 @@ final class FoldElection {
     /** For any thread. */
     synchronized FoldReport answer(Question question) throws IOException {
         if (underWay) {
-            if (question.wanted().term() > term()) {
+            if (question.sitting() == sitting && question.wanted().term() > term()) {
                 files.log()
                         .writeVote(question.wanted().term(), question.wanted().candidate());
                 vote = question.wanted();
             }
-            ReplicaStanding standing = standing();
-            told = standing;
-            return new Folded(standing, vote);
+            var report = new Folded(standing(), vote, sitting);
+            told = report;
+            return report;
         }
         SnapshotLabel label = files.snapshotLabel();
         if (label.isFold()) {
@@ -103,21 +116,37 @@ final class FoldElection {
         files.checkPresent();
         parts.gate().followAdoption(view);
         TermIndex own = files.snapshotLabel().position();
-        Map<String, FoldReport> reports = survey(view, Vote.NONE);
+        Map<String, FoldReport> reports = askAround(view);
         FoldRule rule = ruleOver(reports, view);
         if (rule.isCommitted() || (rule.isElected() && reports.containsValue(new Unfolded(own)))) {
             end();
             folding.unfold();
             return "starting";
         }
-        Optional<String> lender = lenderAmong(reports);
+        List<String> lenders = lendersAmong(reports);
+        Optional<String> lender =
+                lenders.stream().filter(survey::reachesDirectly).findFirst();
         lender.ifPresent(node -> fetcher.offer(node, 0));
         if (fetcher.poll(lender.isPresent() ? -1 : Long.MAX_VALUE)) {
             takeOrDelete(files.incoming());
-        } else if (lender.isEmpty() && rule.shouldStand()) {
+        } else if (isItsTurn(lenders.isEmpty() ? rule.turnsToWait() : OptionalInt.empty())) {
             stand(rule.nextBallot(), view);
         }
-        return "it has erased its listeners without a leader, and is " + rule.describeWait(reports.keySet());
+        return "it has erased its listeners without a leader, and is "
+                + (lenders.isEmpty()
+                        ? rule.describeWait(reports.keySet())
+                        : "waiting for a copy of the state of " + lender.orElse(lenders.getFirst()));
+    }
+
+    private boolean isItsTurn(OptionalInt turnsToWait) {
+        long turnNanos = parts.link().tuning().patience().toNanos() * (1 + turnsTaken);
+        long now = System.nanoTime();
+        if (turnsToWait.isPresent() && now - waitingSinceNanos < turnsToWait.getAsInt() * turnNanos) {
+            return false;
+        }
+        waitingSinceNanos = now;
+        turnsTaken += Math.min(turnsToWait.orElse(0), 1);
+        return turnsToWait.isPresent();
     }
 
     private void stand(Vote ballot, GroupView view) throws IOException {
@@ -125,7 +154,7 @@ final class FoldElection {
             files.suspectDamage();
             throw new IOException("its fold is damaged");
         }
-        if (ruleOver(survey(view, ballot), view).hasWon(ballot)) {
+        if (ruleOver(askForVotes(ballot), view).hasWon(ballot)) {
             LOGGER.info("Group {} goes on from this node's fold", parts.link().groupId());
             SnapshotLabel label = files.snapshotLabel();
             takeOrDelete(folding.relabel(label.foldedAt(TermIndex.valueOf(ballot.term(), label.index() + 1), 1)));
@@ -146,33 +175,42 @@ final class FoldElection {
         }
     }
 
-    private synchronized Optional<String> lenderAmong(Map<String, FoldReport> reports) {
+    private synchronized List<String> lendersAmong(Map<String, FoldReport> reports) {
         return reports.entrySet().stream()
                 .filter(report -> switch (report.getValue()) {
                     case Unfolded(TermIndex snapshot) -> isNewer(snapshot);
-                    case Folded(ReplicaStanding its, Vote itsVote) ->
+                    case Folded(ReplicaStanding its, Vote itsVote, long _) ->
                         itsVote.equals(vote) && its.last().getTerm() == vote.term() && isNewer(its.last());
                 })
                 .map(Map.Entry::getKey)
-                .findFirst();
+                .toList();
     }
 
     private boolean isNewer(TermIndex position) {
         return position.compareTo(files.snapshotLabel().position()) > 0;
     }
 
-    /** This replica answers first, so that its own vote is on its disk before it asks for others. */
-    private Map<String, FoldReport> survey(GroupView view, Vote wanted) throws IOException {
+    private Map<String, FoldReport> askAround(GroupView view) throws IOException {
         SnapshotLabel label = files.snapshotLabel();
-        var question = new Question(label.position(), wanted);
-        Map<String, FoldReport> reports = new HashMap<>(Map.of(parts.link().self(), answer(question)));
-        Map<String, CompletableFuture<Optional<FoldReport>>> calls = new HashMap<>();
-        Stream.concat(view.members().stream(), label.members().all().stream())
-                .filter(node -> !reports.containsKey(node))
+        List<String> others = Stream.concat(view.members().stream(), label.members().all().stream())
+                .filter(node -> !node.equals(parts.link().self()))
                 .distinct()
-                .forEach(node -> calls.put(node, question.ask(parts.link(), node)));
-        calls.forEach((node, call) -> call.join().ifPresent(report -> reports.put(node, report)));
+                .toList();
+        Map<String, FoldReport> reports = answerItself(Vote.NONE);
+        reports.putAll(survey.ask(others, label.position()));
         return reports;
+    }
+
+    /** Its own vote is on its disk before it asks for others. */
+    private Map<String, FoldReport> askForVotes(Vote ballot) throws IOException {
+        Map<String, FoldReport> reports = answerItself(ballot);
+        reports.putAll(survey.askForVotes(files.snapshotLabel().position(), ballot));
+        return reports;
+    }
+
+    private synchronized Map<String, FoldReport> answerItself(Vote wanted) throws IOException {
+        var question = new Question(files.snapshotLabel().position(), wanted, sitting);
+        return new HashMap<>(Map.of(parts.link().self(), answer(question)));
     }
 
     private FoldRule ruleOver(Map<String, FoldReport> reports, GroupView view) {

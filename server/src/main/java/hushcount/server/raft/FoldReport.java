@@ -15,8 +15,18 @@ sealed interface FoldReport {
     /** The end of its snapshot, which is committed. */
     record Unfolded(TermIndex snapshot) implements FoldReport {}
 
-    /** Its gate is open if its process remembers that the fold holds all it has acknowledged */
-    record Folded(ReplicaStanding standing, Vote vote) implements FoldReport {}
+    /**
+     * The answer of one that has folded too.
+     *
+     * @param standing its gate is open if its process remembers that the fold holds all it has acknowledged
+     * @param sitting drawn anew whenever it has recovered its files
+     */
+    record Folded(ReplicaStanding standing, Vote vote, long sitting) implements FoldReport {
+        /** For a restart gate or the {@link SpareRule}. It has acknowledged no more than this, and takes no entries. */
+        ReplicaStanding testimony() {
+            return standing.stoppedAt(standing.last());
+        }
+    }
 
     record Vote(long term, String candidate) {
         static final Vote NONE = new Vote(-1, "");
@@ -27,14 +37,23 @@ sealed interface FoldReport {
      *
      * @param fold where the asker's fold ends
      * @param wanted {@link Vote#NONE} unless the asker stands
+     * @param sitting the voter's, so that a ballot which a relay passes on late cannot reach it after a restart
      */
-    record Question(TermIndex fold, Vote wanted) {
+    record Question(TermIndex fold, Vote wanted, long sitting) {
+        /** From a replica that has not folded. It is before every snapshot, so it has nobody fold. */
+        static final Question OF_ONLOOKER = plain(TermIndex.valueOf(-1, -1));
+
+        static Question plain(TermIndex fold) {
+            return new Question(fold, Vote.NONE, 0);
+        }
+
         /** Empty if the node is silent. A vote waits for its disk. */
         CompletableFuture<Optional<FoldReport>> ask(GroupLink link, String node) {
             var header = ByteBuffer.allocate(GroupLink.HEADER_BYTES)
                     .put((byte) GroupLink.VERSION)
                     .putLong(link.groupId());
             byte[] request = write(wanted, write(fold, new ByteWriter().writeRaw(header.array())))
+                    .writeLong(sitting)
                     .toByteArray();
             Duration timeout = wanted.equals(Vote.NONE)
                     ? link.tuning().electionTimeout()
@@ -48,7 +67,7 @@ sealed interface FoldReport {
         static Question decode(byte[] request) {
             var in = new ByteReader(request);
             in.skip(GroupLink.HEADER_BYTES);
-            return new Question(readPosition(in), readVote(in));
+            return new Question(readPosition(in), readVote(in), in.readLong());
         }
     }
 
@@ -56,7 +75,8 @@ sealed interface FoldReport {
         var out = new ByteWriter().writeBoolean(this instanceof Folded);
         return (switch (this) {
                     case Unfolded(TermIndex snapshot) -> write(snapshot, out);
-                    case Folded(ReplicaStanding standing, Vote vote) -> write(vote, out.writeBytes(standing.encode()));
+                    case Folded(ReplicaStanding standing, Vote vote, long sitting) ->
+                        write(vote, out.writeBytes(standing.encode())).writeLong(sitting);
                 })
                 .toByteArray();
     }
@@ -64,7 +84,7 @@ sealed interface FoldReport {
     static FoldReport decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         return in.readBoolean()
-                ? new Folded(ReplicaStanding.decode(in.readBytes()), readVote(in))
+                ? new Folded(ReplicaStanding.decode(in.readBytes()), readVote(in), in.readLong())
                 : new Unfolded(readPosition(in));
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -32,23 +33,36 @@ record FoldRule(String self, Map<String, Folded> folds, GroupView view, Set<Stri
                         .keySet());
     }
 
-    /** Whether it should ask for votes: it would win, and no elected fold is on its way to enough replicas. */
-    boolean shouldStand() {
-        TermIndex last = own().standing().last();
-        Map<String, ReplicaStanding> all = those(_ -> true);
-        return !(isElected() && suffice(votersOf(own().vote()).keySet()))
-                && all.entrySet().stream()
-                        .noneMatch(rival -> rival.getValue().last().equals(last)
-                                && rival.getKey().compareTo(self) < 0)
-                && couldElect(all);
+    /**
+     * How many turns it leaves to others before it asks for votes, since a better-placed fold may be unable to ask, and a
+     * voter unable to copy. Empty if it would not win, or if every fold is a voter of its own already.
+     */
+    OptionalInt turnsToWait() {
+        if (!couldElect(those(_ -> true))
+                || (isOnItsWay() && votersOf(own().vote()).size() == folds.size())) {
+            return OptionalInt.empty();
+        }
+        return OptionalInt.of(countBetterPlaced() + (isOnItsWay() ? 1 : 0));
     }
 
+    /** @param heard those that answered, folded or not */
     String describeWait(Set<String> heard) {
+        if (isOnItsWay()) {
+            return "waiting for the others to copy its state";
+        }
+        if (newestCouldWin(those(_ -> true))) {
+            return "waiting for an election among the copies; if this lasts, check the links between their nodes";
+        }
+        List<String> missing =
+                voters().all().stream().filter(node -> !folds.containsKey(node)).toList();
         List<String> silent =
-                voters().all().stream().filter(node -> !heard.contains(node)).toList();
-        return silent.isEmpty()
+                missing.stream().filter(node -> !heard.contains(node)).toList();
+        if (!silent.isEmpty()) {
+            return "waiting to hear from " + String.join(", ", silent);
+        }
+        return missing.isEmpty()
                 ? "waiting for enough intact copies to agree on how to go on"
-                : "waiting to hear from " + String.join(", ", silent);
+                : "waiting for " + String.join(", ", missing) + " to go on or to erase too";
     }
 
     Vote nextBallot() {
@@ -63,12 +77,37 @@ record FoldRule(String self, Map<String, Folded> folds, GroupView view, Set<Stri
         return own().vote().equals(ballot) && couldElect(votersOf(ballot));
     }
 
-    /** A replica that has restarted may have an old disk, so it counts only where the restart gate would let it. */
+    /** Whether it holds the elected fold, and enough of its voters answer to commit that. */
+    private boolean isOnItsWay() {
+        return isElected() && suffice(votersOf(own().vote()).keySet());
+    }
+
+    /** A newer fold goes first, and of equal ones the earlier name. */
+    private int countBetterPlaced() {
+        return Math.toIntExact(folds.entrySet().stream()
+                .filter(rival -> {
+                    int order = rival.getValue()
+                            .standing()
+                            .last()
+                            .compareTo(own().standing().last());
+                    return order > 0 || (order == 0 && rival.getKey().compareTo(self) < 0);
+                })
+                .count());
+    }
+
+    /** A majority that kept running may pass over a newer fold, as it would if that one's answer were lost. */
     private boolean couldElect(Map<String, ReplicaStanding> answers) {
         TermIndex last = own().standing().last();
+        Predicate<ReplicaStanding> isNoNewer = answer -> answer.last().compareTo(last) <= 0;
         return last.getIndex() >= 0
-                && ReplicaStanding.newest(answers.values()).last().equals(last)
-                && suffice(answers.keySet())
+                && (answers.values().stream().allMatch(isNoNewer)
+                        ? newestCouldWin(answers)
+                        : voters().hasMajorityIn(FloorRule.nodesThat(isNoNewer.and(ReplicaStanding::works), answers)));
+    }
+
+    /** A replica that has restarted may have an old disk, so it counts only where the restart gate would let it. */
+    private boolean newestCouldWin(Map<String, ReplicaStanding> answers) {
+        return suffice(answers.keySet())
                 && (voters().hasMajorityIn(FloorRule.nodesThat(ReplicaStanding::works, answers))
                         || !(FloorRule.assess(self, ReplicaStanding.doubtingRetired(answers), view, dead)
                                 instanceof FloorRule.Waiting));

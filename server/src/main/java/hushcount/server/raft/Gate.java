@@ -48,6 +48,18 @@ final class Gate {
     interface Survey {
         CompletableFuture<Optional<ReplicaStanding>> ask(String node, long leastTerm);
 
+        /** A replica that has {@linkplain Folding folded} answers only this, with what it would testify. */
+        default CompletableFuture<Optional<ReplicaStanding>> askIfFolded(String node) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+
+        /** Has each node keep the answer that is known of it, and asks the rest whether they have folded. */
+        default Survey foldsBeside(Function<String, Optional<ReplicaStanding>> known) {
+            return (node, _) -> known.apply(node)
+                    .map(answer -> CompletableFuture.completedFuture(Optional.of(answer)))
+                    .orElseGet(() -> askIfFolded(node));
+        }
+
         /** Asks the other members and everyone that an answer names, and keeps the answers from that term on. Blocks. */
         default Map<String, ReplicaStanding> askAround(String self, Collection<String> members, long leastTerm) {
             Map<String, ReplicaStanding> answers = new HashMap<>();
@@ -305,17 +317,14 @@ final class Gate {
         if (outcome instanceof FloorRule.Waiting) {
             outcome = floorWithTestimonies(own.get(), answers, view).orElse(outcome);
         }
-        if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced) && hasWaitedForLeader()) {
+        if (outcome instanceof FloorRule.Unfenced(Floor unfenced) && wouldGain(unfenced) && hasWaitedForLeader()) {
             var fencedAnswers = survey(own.get(), view, unfenced.term() + 1, this::askByEveryWay);
             outcome = FloorRule.assess(self, fencedAnswers, view, dead);
             if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
                 outcome = fenced;
             }
         }
-        // Until then the others may only be starting, and a leader may yet leave the silent one out.
-        boolean waitedLong =
-                clock.nanoTime() - startedNanos >= tuning.longSilence().toNanos();
-        relays = waitedLong && outcome instanceof FloorRule.Waiting
+        relays = hasWaitedLong() && outcome instanceof FloorRule.Waiting
                 ? answers.keySet().stream().filter(node -> !node.equals(self)).toList()
                 : List.of();
         switch (outcome) {
@@ -327,6 +336,11 @@ final class Gate {
             case FloorRule.Waiting(String why) -> reason = why;
             case FloorRule.Unfenced _ -> reason = floor == null ? "waiting to hear from a leader" : reason;
         }
+    }
+
+    /** Until then the others may only be starting, and a leader may yet leave the silent one out. */
+    private boolean hasWaitedLong() {
+        return clock.nanoTime() - startedNanos >= tuning.longSilence().toNanos();
     }
 
     /** A node that was silent may only be cut off from this one, so it is also asked through those that answered. */
@@ -344,12 +358,13 @@ final class Gate {
     /** Empty unless every voter is heard, and one that runs can bring the others up to the floor. */
     private Optional<FloorRule.Outcome> floorWithTestimonies(
             ReplicaStanding own, Map<String, ReplicaStanding> answers, GroupView view) throws IOException {
-        Map<String, ReplicaStanding> heard = survey(
-                own,
-                view,
-                0,
-                (node, _) -> CompletableFuture.completedFuture(
-                        Optional.ofNullable(answers.get(node)).or(() -> testimonies.of(node))));
+        Function<String, Optional<ReplicaStanding>> known =
+                node -> Optional.ofNullable(answers.get(node)).or(() -> testimonies.of(node));
+        // A fold that cannot call brings no testimony.
+        Survey means = hasWaitedLong()
+                ? others.foldsBeside(known)
+                : (node, _) -> CompletableFuture.completedFuture(known.apply(node));
+        Map<String, ReplicaStanding> heard = survey(own, view, 0, means);
         TermIndex newest = ReplicaStanding.newest(heard.values()).last();
         boolean reachable = heard.entrySet().stream()
                 .anyMatch(each -> each.getValue().last().equals(newest)
@@ -357,6 +372,11 @@ final class Gate {
                                 || each.getValue().works()));
         return Optional.of(FloorRule.assess(self, heard, view, Set.of()))
                 .filter(outcome -> outcome instanceof Floor && reachable && FloorRule.allVotersAnswer(heard));
+    }
+
+    /** Whether it would be the first floor, or replace one that no replica which answers can bring this one up to. */
+    private boolean wouldGain(Floor found) {
+        return floorEntry().map(known -> found.last().compareTo(known) < 0).orElse(true);
     }
 
     /** Fencing deposes a leader, and one is often unheard only because a starting node is slow to connect. */

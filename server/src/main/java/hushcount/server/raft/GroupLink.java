@@ -93,6 +93,23 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
                 .exceptionally(_ -> Optional.empty());
     }
 
+    Gate.Survey survey() {
+        return new Gate.Survey() {
+            @Override
+            public CompletableFuture<Optional<ReplicaStanding>> ask(String node, long leastTerm) {
+                return standing(node, leastTerm);
+            }
+
+            @Override
+            public CompletableFuture<Optional<ReplicaStanding>> askIfFolded(String node) {
+                return FoldReport.Question.OF_ONLOOKER
+                        .ask(GroupLink.this, node)
+                        .thenApply(reply -> reply.map(
+                                report -> report instanceof FoldReport.Folded fold ? fold.testimony() : null));
+            }
+        };
+    }
+
     CompletableFuture<SnapshotFacts> snapshotOf(String node) {
         return send(Method.DESCRIBE_SNAPSHOT, node, withNumber(0)).thenApply(SnapshotFacts::decode);
     }

@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -29,6 +30,7 @@ final class Inbox {
     private final Health health;
     private final ElectionTimeouts timeouts;
     private final Supplier<TermIndex> last;
+    private final PreVotes preVotes;
     /** Ratis cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
 
@@ -50,6 +52,7 @@ final class Inbox {
         this.division = division;
         this.parts = parts;
         this.health = health;
+        this.preVotes = new PreVotes(division);
     }
 
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) throws IOException {
@@ -66,7 +69,7 @@ final class Inbox {
         }
         try {
             return division.getRaftServer()
-                    .appendEntriesAsync(keepingLaterVoters(request))
+                    .appendEntriesAsync(keepingVoters(request))
                     .whenComplete((_, _) -> batchTurn.release())
                     .thenApply(reply -> confirmed(request, reply));
         } catch (IOException | RuntimeException e) {
@@ -76,23 +79,25 @@ final class Inbox {
     }
 
     /**
-     * Ratis forgets each change of voters from a batch's first entry on, even if the log holds the whole batch and so
-     * keeps what follows it. Such a batch is passed on without its entries, unless Ratis will refuse it as committed.
+     * Ratis forgets each change of voters from a batch's first entry on, and then notes those of the batch again. That
+     * loses one that follows the batch in the log, and shows older voters meanwhile. So the entries that the log holds are
+     * left out up to its last change, unless Ratis will refuse the batch as committed.
      */
-    private AppendEntriesRequestProto keepingLaterVoters(AppendEntriesRequestProto request) {
+    private AppendEntriesRequestProto keepingVoters(AppendEntriesRequestProto request) {
         List<LogEntryProto> entries = request.getEntriesList();
         RaftLog log = division.getRaftLog();
-        if (entries.isEmpty() || entries.getFirst().getIndex() <= log.getLastCommittedIndex()) {
-            return request;
-        }
-        TermIndex end = TermIndex.valueOf(entries.getLast());
-        return end.equals(log.getTermIndex(end.getIndex()))
-                        && division.getRaftConf().getLogEntryIndex() > end.getIndex()
-                ? request.toBuilder()
+        long lastChange = division.getRaftConf().getLogEntryIndex();
+        List<TermIndex> held = entries.stream()
+                .map(TermIndex::valueOf)
+                .takeWhile(entry -> entry.getIndex() <= lastChange && entry.equals(log.getTermIndex(entry.getIndex())))
+                .toList();
+        return held.isEmpty() || held.getFirst().getIndex() <= log.getLastCommittedIndex()
+                ? request
+                : request.toBuilder()
                         .clearEntries()
-                        .setPreviousLog(end.toProto())
-                        .build()
-                : request;
+                        .addAllEntries(entries.subList(held.size(), entries.size()))
+                        .setPreviousLog(held.getLast().toProto())
+                        .build();
     }
 
     CompletableFuture<AppendEntriesReplyProto> heartbeat(AppendEntriesRequestProto request) throws IOException {
@@ -105,7 +110,8 @@ final class Inbox {
     }
 
     private void noteAllowance(AppendEntriesRequestProto request) {
-        timeouts.stalls().told(Duration.ofMillis(request.getServerRequest().getTimeoutMs()));
+        RaftRpcRequestProto route = request.getServerRequest();
+        timeouts.stalls().told(route.getRequestorId().toStringUtf8(), Duration.ofMillis(route.getTimeoutMs()));
     }
 
     /** A candidate that asks for a vote to be {@linkplain Canvass confirmed} does not wait for the disk again. */
@@ -151,8 +157,11 @@ final class Inbox {
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
             wake(known.getServerRequest().getRequestorId().toStringUtf8());
         }
-        var reply = division.getRaftServer().requestVote(known);
-        if (!request.getPreVote()) {
+        RequestVoteReplyProto reply;
+        if (request.getPreVote()) {
+            reply = preVotes.answer(request.getServerRequest().getRequestorId().toStringUtf8(), known);
+        } else {
+            reply = division.getRaftServer().requestVote(known);
             parts.files().log().syncNames();
         }
         health.check();
@@ -232,7 +241,8 @@ final class Inbox {
 
     /**
      * A replica that is joining or leaving does not vote in Ratis until a leader has spoken to it, although the election
-     * may need its vote. An empty message in the present term stands in for that leader.
+     * may need its vote. An empty message in the present term stands in for that leader, who is then forgotten,
+     * since a replica that has just heard from one refuses pre-votes.
      */
     private void wake(String candidate) throws IOException {
         RaftPeerId leader = division.getInfo().getLeaderId();
@@ -245,5 +255,6 @@ final class Inbox {
                         .setLeaderTerm(division.getInfo().getCurrentTerm())
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());
+        RatisInjector.forgetLeader(division);
     }
 }

@@ -4,6 +4,7 @@ import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskReads;
+import hushcount.server.store.FileChannels;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -179,7 +180,13 @@ final class LogFiles {
                 quarantine.setAside(segment.file(), new IOException("the entries before it are missing"));
                 continue;
             }
-            LogSegment.Contents contents = readsAll ? segment.read(UNSEEN) : segment.skim(UNSEEN);
+            List<Integer> unsyncedOffsets = new ArrayList<>();
+            LogSegment.Visitor noteUnsynced = (entry, offset, _) -> {
+                if (entry.getIndex() > mark.syncedIndex()) {
+                    unsyncedOffsets.add(offset);
+                }
+            };
+            LogSegment.Contents contents = readsAll ? segment.read(noteUnsynced) : segment.skim(noteUnsynced);
             List<TermIndex> entries = contents.entries();
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
@@ -204,6 +211,10 @@ final class LogFiles {
                 Files.delete(segment.file());
             } else {
                 last = entries.getLast();
+                if (segment.isOpen() && !unsyncedOffsets.isEmpty()) {
+                    // Their sync may have failed, and some file systems write only through the cache.
+                    FileChannels.writeAgain(segment.file(), unsyncedOffsets.getFirst(), contents.bytes());
+                }
                 if (segment.isOpen() || !contents.whole()) {
                     close(segment, contents.bytes(), last.getIndex());
                 }

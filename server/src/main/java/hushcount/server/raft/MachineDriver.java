@@ -179,7 +179,7 @@ final class MachineDriver extends BaseStateMachine {
         releaseWaiters();
     }
 
-    /** A sole member elects itself without a message. Elections are paused while gated, but only just after the start. */
+    /** A last guard, since a sole member would elect itself without a message. Elections are paused while gated. */
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
         leads = leader.equals(self.getPeerId());

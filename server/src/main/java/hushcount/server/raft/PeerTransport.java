@@ -148,10 +148,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private RequestVoteReplyProto seekPreVote(RequestVoteRequestProto request) throws IOException {
         long startNanos = System.nanoTime();
         var answer = ask(request);
-        var _ = answer.thenRun(() -> {
-            timeouts.get().stalls().waitedSince(startNanos);
-            timeouts.get().voteTookSince(startNanos);
-        });
+        timeouts.get().stalls().time(voterOf(request.getServerRequest()), answer);
+        var _ = answer.thenRun(() -> timeouts.get().voteTookSince(startNanos));
         return await(answer);
     }
 

@@ -83,7 +83,7 @@ public final class RatisHost implements RaftHost {
                     link.self(),
                     tuning,
                     files,
-                    link::standing,
+                    link.survey(),
                     relay -> link.through(relay)::standing,
                     link::announceSuccession,
                     new Testimonies(Environment.SYSTEM, tuning));
@@ -106,6 +106,11 @@ public final class RatisHost implements RaftHost {
     @Override
     public void seed(long groupId, Path prepared) throws IOException {
         files(new GroupLink(peers, groupId, tuning)).takeSeed(prepared);
+    }
+
+    @Override
+    public boolean isSeeded(long groupId) throws IOException {
+        return StoredReplica.isSeeded(files(new GroupLink(peers, groupId, tuning)));
     }
 
     @Override

@@ -7,17 +7,20 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MemoizedSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Ratis has no public way to be given a log or time-outs, or to have its handling of a change of voters corrected. */
+/** Ratis has no public way to be given a log or time-outs, or to have its elections and changes of voters corrected. */
 final class RatisInjector {
     private RatisInjector() {}
 
@@ -61,6 +64,16 @@ final class RatisInjector {
             return timeouts;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis holds its time-outs differently", e);
+        }
+    }
+
+    /** Ratis's own call works only on a running voter, whose timer may have run out by then. */
+    static void setElectionsPaused(RaftServer.Division division, boolean paused) {
+        try {
+            Object role = field(division, "role").get(division);
+            call(method(role, "setLeaderElectionPause", boolean.class), role, paused);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis pauses its elections differently", e);
         }
     }
 
@@ -140,6 +153,42 @@ final class RatisInjector {
         }
     }
 
+    /** Has a follower know of no leader until one speaks again, as Ratis does to one that stands. */
+    static void forgetLeader(RaftServer.Division division) {
+        try {
+            synchronized (division) {
+                if (division.getInfo().isFollower()) {
+                    Object state = field(division, "state").get(division);
+                    call(method(state, "setLeader", RaftPeerId.class, Object.class), state, null, "a pre-vote");
+                }
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its leader differently", e);
+        }
+    }
+
+    /** Returns what sets a follower's election timer back to where it is now. */
+    static Runnable markElectionTimer(RaftServer.Division division) {
+        try {
+            Object role = field(division, "role").get(division);
+            var follower = (Optional<?>) method(role, "getFollowerState").invoke(role);
+            if (follower.isEmpty()) {
+                return () -> {};
+            }
+            Field lastCall = field(follower.get(), "lastRpcTime");
+            Object marked = lastCall.get(follower.get());
+            return () -> {
+                try {
+                    lastCall.set(follower.get(), marked);
+                } catch (IllegalAccessException e) {
+                    throw new LinkageError("this version of Ratis guards its election timer", e);
+                }
+            };
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its election timer differently", e);
+        }
+    }
+
     private static Object reversed(RaftConfiguration change) throws ReflectiveOperationException {
         Field newVoters = field(change, "conf");
         Constructor<?> make =
@@ -160,7 +209,7 @@ final class RatisInjector {
         return method;
     }
 
-    private static void call(Method method, Object owner, Object... arguments) {
+    private static void call(Method method, Object owner, @Nullable Object... arguments) {
         try {
             method.invoke(owner, arguments);
         } catch (ReflectiveOperationException e) {

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica as its owner and the other nodes see it, whether or not Ratis is running it at the moment. */
 final class RatisReplica implements Replica {
+    private static final Set<GroupLink.Method> ONLY_FROM_MEMBERS = Set.of(
+            GroupLink.Method.APPEND,
+            GroupLink.Method.HEARTBEAT,
+            GroupLink.Method.VOTE,
+            GroupLink.Method.OFFER_SNAPSHOT);
+
     /** Bounds the threads that a replica with a stuck disk can hold. */
     private static final int MOST_REQUESTS = 16;
 
@@ -220,6 +226,9 @@ final class RatisReplica implements Replica {
             RatisRun run, GroupLink.Method method, byte[] request, Semaphore permits) {
         Inbox inbox = run.inbox();
         try {
+            if (ONLY_FROM_MEMBERS.contains(method) && isAlone(run)) {
+                throw new IOException("this replica is its group's only member");
+            }
             return switch (method) {
                 case APPEND ->
                     inbox.append(body(AppendEntriesRequestProto.parser(), request))
@@ -271,6 +280,12 @@ final class RatisReplica implements Replica {
         } finally {
             permits.release();
         }
+    }
+
+    /** The members that an operator has written off may still run. They would learn the survivor's term, and elect a leader above it. */
+    private boolean isAlone(RatisRun run) {
+        List<String> self = List.of(parts.link().self());
+        return supervisor.view().members().equals(self) && run.members().equals(Membership.of(self));
     }
 
     private static <T> T body(Parser<T> parser, byte[] request) {

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -76,6 +75,7 @@ final class RatisRun implements MachineDriver.Run {
             this.division = server.getDivision(link.ratisId());
             this.log = RatisInjector.plugLogInto(division, parts, health);
             this.timeouts = RatisInjector.plugTimeoutsInto(division, link.tuning());
+            RatisInjector.setElectionsPaused(division, true);
             server.start();
         } catch (IOException | RuntimeException e) {
             server.close();
@@ -255,20 +255,10 @@ final class RatisRun implements MachineDriver.Run {
         return barriers.await();
     }
 
-    /** Ratis takes this only from a replica that may vote, which a newcomer later becomes, so it is repeated. */
-    void pauseElections() throws IOException {
-        if (division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
-            server.leaderElectionManagement(
-                    LeaderElectionManagementRequest.newPause(adminId, division.getId(), link.ratisId(), 0));
-        }
-    }
-
-    void allowElections() throws IOException {
+    /** A run begins behind the gate, with its elections paused. */
+    void allowElections() {
         loaderMayGoOn.raise();
-        if (division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
-            server.leaderElectionManagement(
-                    LeaderElectionManagementRequest.newResume(adminId, division.getId(), link.ratisId(), 0));
-        }
+        RatisInjector.setElectionsPaused(division, false);
         if (division.getInfo().isCandidate()) {
             // It timed out during the pause, and only a new term restarts its timer.
             Terms.raise(division, link, term() + 1);

@@ -147,6 +147,11 @@ final class ReplicaFiles {
         return mark.state();
     }
 
+    /** See {@link IntactMark#syncedIndex}. */
+    long syncedIndex() {
+        return mark.syncedIndex();
+    }
+
     Successions successions() {
         return mark.successions();
     }

@@ -2,6 +2,7 @@ package hushcount.server.raft;
 
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -16,9 +17,11 @@ final class SpareRule {
     /** Asks the others, and blocks. */
     static boolean isSpare(ReplicaParts parts, GroupView view) {
         GroupLink link = parts.link();
-        Gate.Survey others = link::standing;
+        Gate.Survey others = link.survey();
+        Map<String, ReplicaStanding> running = others.askAround(link.self(), view.members(), 0);
         Map<String, ReplicaStanding> answers =
-                ReplicaStanding.doubtingRetired(others.askAround(link.self(), view.members(), 0));
+                ReplicaStanding.doubtingRetired(others.foldsBeside(node -> Optional.ofNullable(running.get(node)))
+                        .askAround(link.self(), view.members(), 0));
         if (answers.isEmpty()) {
             return false;
         }
@@ -31,10 +34,13 @@ final class SpareRule {
         if (voters.everyMajorityMeets(holders)) {
             return true;
         }
+        // A copy that has given up its files helps no fold to a majority, so from here on folds do not count.
+        holders.retainAll(running.keySet());
         // One that remembers how far it was needs no dead node to be refilled, and the others need it for a majority.
         Set<String> left = new HashSet<>(holders);
         left.add(link.self());
         Predicate<TermIndex> isHeld = entry -> voters.all().stream()
+                .filter(running::containsKey)
                 .map(answers::get)
                 .anyMatch(answer ->
                         answer != null && answer.intact() && answer.last().compareTo(entry) >= 0);

@@ -5,6 +5,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent false alarms of a group: times when a member was silent for over an election time-out, and then proved to be
@@ -18,6 +22,13 @@ final class Stalls {
     /** They do not overlap, so their memory bounds their number. */
     private final Deque<Stall> recent = new ArrayDeque<>();
 
+    /** The members whose last call failed. */
+    private final Set<String> down = new HashSet<>();
+
+    /** The last leader, until it answers a call. */
+    private @Nullable String leader;
+
+    private long leaderHeardNanos;
     private long toldNanos;
     private long toldUntilNanos;
 
@@ -25,6 +36,27 @@ final class Stalls {
         this.clock = clock;
         this.tuning = tuning;
         toldUntilNanos = clock.nanoTime();
+    }
+
+    /**
+     * Times a call that has just been made, and that needs no disk. An outage must not pass for a stall because the call saw
+     * only its end: the connection breaks in a long one, and a leader is called only after an election time-out.
+     */
+    synchronized void time(String node, CompletableFuture<?> answer) {
+        long sentNanos = clock.nanoTime();
+        boolean wasDown = down.contains(node);
+        boolean led = node.equals(leader);
+        long ledNanos = leaderHeardNanos;
+        var _ = answer.whenComplete((_, failure) -> {
+            noteOutcome(node, failure == null);
+            boolean endsOutage = wasDown
+                    || (led
+                            && clock.nanoTime() - ledNanos
+                                    > tuning.longestAllowance().toNanos());
+            if (failure == null && !endsOutage) {
+                waitedSince(sentNanos);
+            }
+        });
     }
 
     /** A wait for a live member, or for this one's own processor, has ended. */
@@ -55,18 +87,30 @@ final class Stalls {
     }
 
     /** A leader has said what it has {@link #measured}. */
-    void told(Duration allowance) {
+    synchronized void told(String node, Duration allowance) {
+        leader = node;
+        leaderHeardNanos = clock.nanoTime();
+        down.remove(node);
         if (allowance.isPositive()) {
-            synchronized (this) {
-                toldNanos = allowance.toNanos();
-                toldUntilNanos = clock.nanoTime() + tuning.stallMemory().toNanos();
-            }
+            toldNanos = allowance.toNanos();
+            toldUntilNanos = leaderHeardNanos + tuning.stallMemory().toNanos();
         }
     }
 
     /** The silence to allow before a member is doubted; zero if the usual time-out will do. */
     synchronized Duration allowance() {
         return Duration.ofNanos(Math.max(measured().toNanos(), clock.nanoTime() - toldUntilNanos < 0 ? toldNanos : 0));
+    }
+
+    private synchronized void noteOutcome(String node, boolean answered) {
+        if (!answered) {
+            down.add(node);
+            return;
+        }
+        down.remove(node);
+        if (node.equals(leader)) {
+            leader = null;
+        }
     }
 
     private synchronized void add(Stall stall) {

@@ -47,6 +47,8 @@ final class Supervisor {
     private volatile @Nullable RatisRun run;
     private volatile @Nullable FileWatch watch;
     private volatile String problem = "starting";
+    /** Until the first run, the files alone know how far the replica was. They are read once. */
+    private boolean owesTestimonyFromFiles = true;
 
     Supervisor(
             ReplicaParts parts,
@@ -199,9 +201,6 @@ final class Supervisor {
             return;
         }
         current.check();
-        if (!parts.gate().isOpen()) {
-            current.pauseElections();
-        }
         files.checkPresent();
         loadOrUnload(current);
         Optional<Path> snapshot = intake.step(current);
@@ -253,6 +252,7 @@ final class Supervisor {
             folding.awaitLeader();
             var started = new RatisRun(parts, machine, view);
             watch = new FileWatch(parts, started);
+            owesTestimonyFromFiles = false;
             testifier.forgetLastRun();
             run = started;
         } finally {
@@ -261,7 +261,7 @@ final class Supervisor {
     }
 
     private void recoverFiles() throws IOException {
-        // A sole member may time out before its elections are paused, and its raised term would look like a lost log.
+        // A sole member that begins with its group has no past to lose.
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
@@ -359,6 +359,21 @@ final class Supervisor {
         metrics.failures().inc();
         finishOverride(done -> done.completeExceptionally(cause));
         stopRun();
+        if (owesTestimonyFromFiles) {
+            testifyFromFiles();
+        }
+    }
+
+    private void testifyFromFiles() {
+        try {
+            StoredReplica.standing(files).ifPresent(stored -> {
+                owesTestimonyFromFiles = false;
+                testifier.cannotStart(stored);
+            });
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            LOGGER.debug(
+                    "Group {} cannot tell how far its files reach", parts.link().groupId(), e);
+        }
     }
 
     private void finishOverride(Consumer<CompletableFuture<Void>> finish) {

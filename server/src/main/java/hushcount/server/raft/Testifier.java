@@ -51,6 +51,11 @@ final class Testifier {
         stopped = reached.stoppedAt(acknowledged);
     }
 
+    /** The same for one that has not run since its process began, and whose files say this. */
+    void cannotStart(ReplicaStanding stored) {
+        stopped = stored;
+    }
+
     /** Must precede the next run's first answer. */
     void forgetLastRun() {
         stopped = null;

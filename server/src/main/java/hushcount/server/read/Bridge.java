@@ -57,6 +57,17 @@ final class Bridge {
         return fields;
     }
 
+    /** Whether two keys or rollups are the same one, once items stand in for those that are carried. */
+    boolean meet(int keyIndex, int other) {
+        return fieldsByItems(keyIndex).equals(fieldsByItems(other)) && shown.has(fieldsByItems(other));
+    }
+
+    private Set<String> fieldsByItems(int keyIndex) {
+        return carries(keyIndex)
+                ? itemFieldsOf(keyIndex)
+                : Set.copyOf(shown.specs().get(keyIndex).fields());
+    }
+
     /** The keys whose changes add up to this one's: itself, unless it is carried. */
     Stream<byte[]> partsOf(byte[] key) {
         if (!carries(key)) {
@@ -72,6 +83,11 @@ final class Bridge {
             part.put(catalogue.field(), item);
             return shown.encode(itemIndex, part);
         });
+    }
+
+    /** An item stands in for its artist with all its events, so parts can overlap although their keys do not. */
+    boolean overlap(Stream<byte[]> parts, Room room) {
+        return new Overlaps(shown, catalogue, room).existAmong(parts);
     }
 
     /** A rollup's keys of which an item's key is a part. */

@@ -18,27 +18,31 @@ final class BridgedChanges {
     private final Stop stop;
     private final Room room;
     private final int[][] partsByKey;
+    private final List<byte[]> distinct = new ArrayList<>();
     private final Readings parts;
+    private final Bridge bridge;
+    private final boolean partsOverlap;
     private long listBytes;
 
     BridgedChanges(SteadyLookUp lookUp, Room room, Stop stop, Release shown, List<byte[]> keys, Bridge bridge) {
         this.stop = stop;
         this.room = room;
+        this.bridge = bridge;
         reserve((long) keys.size() * BYTES_PER_KEY);
-        List<byte[]> distinct = new ArrayList<>();
         Map<ByteBuffer, Integer> positions = new HashMap<>();
         partsByKey = keys.stream()
                 .map(key -> bridge.partsOf(key)
                         .mapToInt(part -> {
                             reserve(Integer.BYTES);
-                            return positions.computeIfAbsent(ByteBuffer.wrap(part), _ -> append(part, distinct));
+                            return positions.computeIfAbsent(ByteBuffer.wrap(part), _ -> append(part));
                         })
                         .toArray())
                 .toArray(int[][]::new);
         parts = new Readings(lookUp, room, List.of(stop), shown, distinct, false);
+        partsOverlap = bridge.overlap(distinct.stream(), room);
     }
 
-    private int append(byte[] part, List<byte[]> distinct) {
+    private int append(byte[] part) {
         KeyListBody.requireRoom(distinct.size() + 1);
         reserve((long) BYTES_PER_PART + part.length);
         distinct.add(part);
@@ -67,21 +71,27 @@ final class BridgedChanges {
                 count,
                 changes.figure(),
                 unknown && count != null ? count.count().count() : changes.rise(),
+                changes.anyShown() || (unknown && count != null),
                 stop.coverage());
     }
 
-    /** A track that two of the keys share counts once. */
+    /** A track that two of the keys share counts once. There is no figure if it is in parts that cannot be merged. */
     Changes of(IntStream keys) {
         Changes changes = new Changes(stop);
         int[] chosen = keys.toArray();
-        Arrays.stream(chosen)
-                .flatMap(key -> Arrays.stream(partsByKey[key]))
-                .sorted()
-                .distinct()
-                .forEach(part -> changes.add(parts.at(0, part)));
-        if (Arrays.stream(chosen).anyMatch(key -> partsByKey[key].length == 0) || changes.isEmpty()) {
+        partsOf(chosen).forEach(part -> changes.add(parts.at(0, part)));
+        if (Arrays.stream(chosen).anyMatch(key -> partsByKey[key].length == 0)
+                || changes.isEmpty()
+                || (partsOverlap && bridge.overlap(partsOf(chosen).mapToObj(distinct::get), room))) {
             changes.addUnknown();
         }
         return changes;
+    }
+
+    private IntStream partsOf(int[] keys) {
+        return Arrays.stream(keys)
+                .flatMap(key -> Arrays.stream(partsByKey[key]))
+                .sorted()
+                .distinct();
     }
 }

@@ -7,6 +7,7 @@ final class Changes {
     private final Stop stop;
     private final FigureSum sum = new FigureSum();
     private boolean unknown;
+    private boolean anyShown;
     private long rise;
 
     Changes(Stop stop) {
@@ -16,6 +17,7 @@ final class Changes {
     void add(Reading reading) {
         sum.add(reading.change());
         unknown |= reading.lacksChange();
+        anyShown |= reading.shownInPeriod();
         rise += reading.rise();
     }
 
@@ -25,6 +27,10 @@ final class Changes {
 
     boolean isEmpty() {
         return sum.figures() == 0;
+    }
+
+    boolean anyShown() {
+        return anyShown;
     }
 
     long rise() {

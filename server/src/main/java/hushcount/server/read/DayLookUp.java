@@ -35,6 +35,11 @@ final class DayLookUp {
         return figures.waypoints(minute, at -> counts.count(key, at));
     }
 
+    /** A key stays listed for the rest of its day, so the span's end tells. */
+    boolean isShown(int key, Span span) {
+        return counts.count(key, span.end().minute()) != null;
+    }
+
     /** As {@link Reading#rise}. */
     long rise(int key, Span span) {
         Integer since = span.since();

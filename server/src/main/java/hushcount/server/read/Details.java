@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins answers with the stored catalogue. */
 record Details(Catalogue catalogue) {
-    /** Between an item's artists. Names have commas and ampersands of their own. */
-    private static final String SEPARATOR = "; ";
-
     /** If the rows name items, each gets its item's details at its end. */
     Table addTo(Table table, DetailsRoom room) {
         int item = table.columns().indexOf(RowLayout.fieldColumn(catalogue.field()));
@@ -55,12 +52,12 @@ record Details(Catalogue catalogue) {
                         .map(row -> row.get(column))
                         .filter(value -> !value.isEmpty())
                         .distinct()
-                        .collect(Collectors.joining(SEPARATOR));
+                        .collect(Collectors.joining(Catalogue.VALUE_SEPARATOR));
     }
 
     /** Whether a label is what {@link #addTo} writes for several of an item's rows, as in an answer that is read back. */
     boolean joins(String item, String column, String label) {
-        return label.contains(SEPARATOR) && label.equals(joined(catalogue.rowsOf(item), column));
+        return label.contains(Catalogue.VALUE_SEPARATOR) && label.equals(joined(catalogue.rowsOf(item), column));
     }
 
     /**

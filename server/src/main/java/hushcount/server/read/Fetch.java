@@ -18,10 +18,10 @@ final class Fetch {
     private final CompletableFuture<List<KeyCounts>> asked;
     private List<KeyCounts> found = List.of();
 
-    /** Minutes before the cluster's first are left out. */
+    /** Minutes before the first that the day reads are left out. */
     Fetch(CounterReader counters, Release release, List<byte[]> keys, IntStream minutes) {
         this.keys = keys.size();
-        this.minutes = minutes.filter(minute -> minute >= release.firstOfDay())
+        this.minutes = minutes.filter(minute -> minute >= release.firstReadOfDay())
                 .sorted()
                 .distinct()
                 .toArray();

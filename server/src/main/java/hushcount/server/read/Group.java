@@ -15,6 +15,7 @@ final class Group {
     private final byte[] packedLabels;
     private int[] keys = new int[1];
     private int size;
+    private boolean overlaps;
 
     Group(byte[] packedLabels) {
         this.packedLabels = packedLabels;
@@ -46,6 +47,15 @@ final class Group {
     void add(int key) {
         keys = size < keys.length ? keys : Arrays.copyOf(keys, 2 * size);
         keys[size++] = key;
+    }
+
+    void markOverlap() {
+        overlaps = true;
+    }
+
+    /** Whether its sum would have some events twice. */
+    boolean overlaps() {
+        return overlaps;
     }
 
     IntStream keys() {

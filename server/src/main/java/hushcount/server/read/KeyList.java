@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -51,6 +52,8 @@ final class KeyList {
     /** The keys that the request gives themselves, rather than by their details. */
     private final BitSet spelledOut = new BitSet();
 
+    private boolean namesColumns;
+    private boolean overlaps;
     private boolean byItems;
     private long reserved;
 
@@ -72,10 +75,24 @@ final class KeyList {
         return groups;
     }
 
-    /** Whether a sum would have an item twice: in a rollup's key, and in another. */
-    boolean hasOverlaps() {
-        return new Overlaps(release.keys(), naming, catalogue, positions.keySet())
-                .existAmong(Set.copyOf(keyIndexes.values()));
+    /** Whether the sum of all keys would have some events twice. */
+    boolean overlaps() {
+        return overlaps;
+    }
+
+    /** Whether a rollup's key shares an item with another key, which would be a plain repeat if both were read by items. */
+    boolean needsItems() {
+        return mayOverlap()
+                && newOverlaps().existAmong(encoded.stream(), new Bridge(naming, release.keys(), catalogue)::meet);
+    }
+
+    /** Keys that the catalogue has no part in are added as they are given. */
+    private boolean mayOverlap() {
+        return namesColumns && keyIndexes.size() > 1;
+    }
+
+    private Overlaps newOverlaps() {
+        return new Overlaps(release.keys(), catalogue, room);
     }
 
     /** Forgets its keys. From now on, a rollup's key stands for its items if the catalogue has any. */
@@ -106,6 +123,13 @@ final class KeyList {
         positions.clear();
         byLabels.clear();
         memberships.clear();
+        overlaps = mayOverlap() && newOverlaps().existAmong(encoded.stream());
+        if (overlaps) {
+            Overlaps inGroups = newOverlaps();
+            groups.stream()
+                    .filter(group -> inGroups.existAmong(group.keys().mapToObj(encoded::get)))
+                    .forEach(Group::markOverlap);
+        }
     }
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
@@ -177,6 +201,7 @@ final class KeyList {
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
         given.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
+        namesColumns |= !wanted.isEmpty() || !Collections.disjoint(given.keySet(), catalogue.columns());
         byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(given.keySet(), release.keys()::keyIndex), given);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
         int position = earlier == null ? encoded.size() : earlier;

@@ -149,7 +149,7 @@ public final class KeyListBody {
     KeyList keysOf(Release release, Naming naming, Catalogue catalogue, Room room) {
         KeyList keys = new KeyList(release, naming, catalogue, groupBy == null ? List.of() : groupBy, room);
         forEachKey(keys::add);
-        if (keys.hasOverlaps()) {
+        if (keys.needsItems()) {
             keys.restartByItems();
             forEachKey(keys::add);
         }

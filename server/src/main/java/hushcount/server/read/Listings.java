@@ -292,9 +292,16 @@ public final class Listings {
                                     : figures.change(
                                             i, since, release.minute(), row.earlier(), row.waypoints(), row.count());
                     return period == null
-                            ? new Reading(row.key(), release.minute(), true, total, null, 0, null)
+                            ? new Reading(row.key(), release.minute(), true, total, null, 0, false, null)
                             : new Reading(
-                                    row.key(), release.minute(), true, total, change, row.rise(), period.coverage());
+                                    row.key(),
+                                    release.minute(),
+                                    true,
+                                    total,
+                                    change,
+                                    row.rise(),
+                                    true,
+                                    period.coverage());
                 })
                 .toList();
     }

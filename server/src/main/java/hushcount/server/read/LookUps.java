@@ -44,7 +44,7 @@ public final class LookUps {
         KeyList keys = body.keysOf(release, Naming.ofTotals(List.of(stop), catalogue), catalogue, room);
         RowReadings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
-        Sum sum = readings.sumOfAll(layout.figures(), 0);
+        Sum sum = readings.sumOfAll(layout.figures(), 0).hiddenIf(keys.overlaps());
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
@@ -73,9 +73,12 @@ public final class LookUps {
             RowReadings readings = stretch(timeline, timeline.stops(), body).readings;
             return withDetails(readings.layout().table(Map.of(), readings.all()));
         }
-        List<Stretch> stretches = namedAlike(timeline.stops()).stream()
-                .map(stops -> stretch(timeline, stops, body))
-                .toList();
+        List<List<Stop>> alike = namedAlike(timeline.stops());
+        Naming.requireOneMeaning(
+                groupBy,
+                alike.stream().map(stops -> Naming.ofTotals(stops, catalogue)).toList());
+        List<Stretch> stretches =
+                alike.stream().map(stops -> stretch(timeline, stops, body)).toList();
         List<RowLayout> layouts =
                 stretches.stream().map(stretch -> stretch.readings.layout()).toList();
         FigureColumns figures = layouts.stream()
@@ -151,7 +154,9 @@ public final class LookUps {
     }
 
     private static @Nullable Object[] sums(RowReadings readings, FigureColumns figures, int stop, Group group) {
-        return readings.sum(figures, stop, group::keys).cells(group.labels());
+        return readings.sum(figures, stop, group::keys)
+                .hiddenIf(group.overlaps())
+                .cells(group.labels());
     }
 
     private static @Nullable Object[] after(Stop stop, @Nullable Object[] cells) {

@@ -120,7 +120,9 @@ final class Movers {
     private List<Mover> ofGroups(Readings readings, KeyList keys) {
         double correlation = correlation();
         return keys.groups().stream()
-                .map(group -> mover(group::labels, new Sums(readings, group.keys()), correlation))
+                .map(group -> group.overlaps()
+                        ? new Mover(group::labels, null, 1)
+                        : mover(group::labels, new Sums(readings, group.keys()), correlation))
                 .toList();
     }
 

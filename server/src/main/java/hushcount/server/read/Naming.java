@@ -1,6 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.privacy.KeySpec;
+import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,22 @@ record Naming(Set<String> fields, Set<Set<String>> rollups) {
                         || given.stream().allMatch(name -> rollup.contains(name) || !catalogue.describes(name, fields)))
                 .forEach(all::addAll);
         return all;
+    }
+
+    /** A name must not be a key's field in one part of a series, and only a label in another. */
+    static void requireOneMeaning(List<String> groupBy, List<Naming> parts) {
+        for (String name : groupBy) {
+            if (parts.stream()
+                            .map(part -> part.fields.contains(name))
+                            .distinct()
+                            .count()
+                    > 1) {
+                throw new Refusal(
+                        400,
+                        "\"%s\" is a key field on only some of these days. Ask for those apart, or give the label another name."
+                                .formatted(name));
+            }
+        }
     }
 
     boolean asksForSum(Map<String, String> key, Catalogue catalogue) {

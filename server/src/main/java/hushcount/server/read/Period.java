@@ -50,7 +50,7 @@ public final class Period {
             Releases.requireKnown(view, Math.min(last, Minutes.lastOf(day)));
             Release.newestOf(view, day, last)
                     .filter(end -> end.minute() >= first)
-                    .ifPresent(end -> spans.add(new Span(first > end.firstOfDay() ? first - 1 : null, end)));
+                    .ifPresent(end -> spans.add(new Span(first > end.firstReadOfDay() ? first - 1 : null, end)));
         }
         return spans.isEmpty() ? Optional.empty() : Optional.of(new Period(spans, length));
     }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param total null only for an unlisted key under {@code lookups = "listed"}
  * @param change null if none was asked for, or if a count that it needs is null
  * @param rise what it is ranked by: its change, in which a count that is hidden is taken for 0
+ * @param shownInPeriod whether any count that its change needs is public
  * @param coverage null if no change was asked for
  */
 @SuppressWarnings("ArrayRecordComponent") // Readings are written out, never compared.
@@ -18,9 +19,10 @@ record Reading(
         @Nullable Figure total,
         @Nullable Figure change,
         long rise,
+        boolean shownInPeriod,
         @Nullable Coverage coverage) {
     /** Whether it was listed at some time that its change needs, and hidden at another. */
     boolean lacksChange() {
-        return change == null && (listed || rise != 0);
+        return change == null && (listed || shownInPeriod);
     }
 }

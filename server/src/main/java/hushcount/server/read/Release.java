@@ -1,6 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Landmarks;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
@@ -20,6 +21,14 @@ public record Release(View view, View.Published day, int minute) {
     /** The first published minute of its day. */
     public int firstOfDay() {
         return day.day().firstMinute();
+    }
+
+    int firstReadOfDay() {
+        return day.day().firstReadMinute();
+    }
+
+    Landmarks landmarks() {
+        return day.day().landmarks();
     }
 
     Topology topology() {

@@ -6,11 +6,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One day's part of a {@link Period}.
  *
- * @param since the minute after which it starts; null for the start of the day
+ * @param since the minute after which it starts; null for the start of the day. It may lie before the day's first release
+ *     on a day that an older release took to begin earlier.
  */
 record Span(@Nullable Integer since, Release end) {
     int firstMinute() {
-        return since == null ? end.firstOfDay() : since + 1;
+        return since == null ? end.firstOfDay() : Math.max(end.firstOfDay(), since + 1);
     }
 
     int length() {

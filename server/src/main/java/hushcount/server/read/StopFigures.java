@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the figures of a read's keys at one stop, from its pieces in the order of their days. It allocates at the first. */
 final class StopFigures {
-    private static final int BYTES_WHEN_EMPTY = 400;
+    private static final int BYTES_WHEN_EMPTY = 440;
     private static final int BYTES_PER_OPEN_SUM = 190;
 
     private final Stop stop;
@@ -15,6 +15,7 @@ final class StopFigures {
     private final boolean withTotals;
     private final boolean withRises;
     private final BitSet listed = new BitSet(0);
+    private final BitSet shownInPeriod = new BitSet(0);
     private @Nullable PackedFigures totals;
     private @Nullable PackedFigures changes;
     private long[] rises = {};
@@ -66,6 +67,9 @@ final class StopFigures {
                 totals.put(key, day.total(ofPiece, minute));
             }
             if (stop.period() != null) {
+                if (day.isShown(ofPiece, span)) {
+                    shownInPeriod.set(key);
+                }
                 addChange(key, day.change(ofPiece, span), day.rise(ofPiece, span), isLast);
             }
         }
@@ -98,6 +102,7 @@ final class StopFigures {
                 totals == null ? null : totals.get(key),
                 changes == null ? null : changes.get(key),
                 key < rises.length ? rises[key] : 0,
+                shownInPeriod.get(key),
                 stop.coverage());
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A row that adds up distinct keys. It leaves out those without a count. It has no change if a key lacks one, and no
- * figures if it leaves out all.
+ * figures if it leaves out all or if its keys overlap.
  */
 final class Sum {
     /** With its place in a map. */
@@ -20,6 +20,7 @@ final class Sum {
     private final FigureSum totals = new FigureSum();
     private Changes changes;
     private boolean hasKeys;
+    private boolean overlaps;
 
     Sum(FigureColumns figures, Stop stop) {
         this.figures = figures;
@@ -35,6 +36,11 @@ final class Sum {
 
     void replace(Changes readApart) {
         changes = readApart;
+    }
+
+    Sum hiddenIf(boolean keysOverlap) {
+        overlaps = keysOverlap;
+        return this;
     }
 
     /** What it is ranked by: its keys' rises if it has a period, or else its count. */
@@ -55,7 +61,7 @@ final class Sum {
         @Nullable
         Object[] cells =
                 labels.toArray(new Object[labels.size() + figures.columns().size() + 1]);
-        boolean isHidden = hasKeys && totals.figures() == 0;
+        boolean isHidden = overlaps || (hasKeys && totals.figures() == 0);
         figures.put(
                 cells,
                 labels.size(),

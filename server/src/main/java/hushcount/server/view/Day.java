@@ -3,7 +3,9 @@ package hushcount.server.view;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
+import hushcount.privacy.Landmarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     which a {@link View} puts in all of them.
  * @param firstMinute of its releases: its midnight, unless the cluster was created during it. For 0, as in a new plan and in
  *     stored formats 1 and 2, a {@link View} puts it in.
+ * @param presumedFirstMinute where 1.0.0 or 2.0.0 took the day to begin, if that was before its first minute; else 0
  * @param closed whether the day has ended, whole or abandoned
  * @param closing the last publication of a closed day; null while it is open, or if it was abandoned before its first
  * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
@@ -28,6 +31,10 @@ public record Day(
         @JsonSetter(nulls = Nulls.AS_EMPTY) int retentionDays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int firstMinute,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int presumedFirstMinute,
+
         boolean closed,
         @Nullable Publication closing,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> givenUpShards) {
@@ -44,7 +51,7 @@ public record Day(
             int counterShards,
             boolean closed,
             @Nullable Publication closing) {
-        this(plan, lateness, earliness, 0, counterShards, 0, closed, closing, List.of());
+        this(plan, lateness, earliness, 0, counterShards, 0, 0, closed, closing, List.of());
     }
 
     /** One that also uses every counter shard. */
@@ -53,15 +60,61 @@ public record Day(
     }
 
     public Day closedWith(@Nullable Publication last) {
-        return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, true, last, givenUpShards);
+        return new Day(
+                plan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards,
+                firstMinute,
+                presumedFirstMinute,
+                true,
+                last,
+                givenUpShards);
     }
 
-    public Day beginningAt(int minute) {
-        return new Day(plan, lateness, earliness, retentionDays, counterShards, minute, closed, closing, givenUpShards);
+    /** For a day that turns out to have begun later. What an older release has answered of it stays. */
+    public Day beginningNoEarlierThan(int minute) {
+        boolean knewItsStart = plan.calibration().versions().estimatesFollowLateStart();
+        return minute <= firstMinute ? this : withFirstMinutes(minute, knewItsStart ? 0 : firstReadMinute());
+    }
+
+    /** As stored formats 1 and 2 have it. */
+    public Day withoutFirstMinute() {
+        return withFirstMinutes(0, 0);
+    }
+
+    private Day withFirstMinutes(int first, int presumed) {
+        return new Day(
+                plan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards,
+                first,
+                presumed,
+                closed,
+                closing,
+                givenUpShards);
+    }
+
+    /** Its estimates and changes read values from here on. Before its first minute, those are noise around zero. */
+    public int firstReadMinute() {
+        return presumedFirstMinute == 0 ? firstMinute : presumedFirstMinute;
     }
 
     public Day withGivenUp(List<Integer> shards) {
-        return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, closed, closing, shards);
+        return new Day(
+                plan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards,
+                firstMinute,
+                presumedFirstMinute,
+                closed,
+                closing,
+                shards);
     }
 
     boolean isComplete() {
@@ -77,9 +130,15 @@ public record Day(
                 retentionDays,
                 counterShards == 0 ? shards : counterShards,
                 firstMinute == 0 ? first : firstMinute,
+                presumedFirstMinute,
                 closed,
                 closing,
                 givenUpShards);
+    }
+
+    /** They follow from its first minute, which is kept with it through every restore, so its estimates never change. */
+    public Landmarks landmarks() {
+        return Landmarks.of(plan.calibration().versions(), Minutes.ofDay(firstMinute));
     }
 
     public int number() {

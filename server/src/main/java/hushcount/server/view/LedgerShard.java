@@ -64,9 +64,11 @@ public record LedgerShard(
      * grows nor publishes before its survivor has passed that check.
      */
     public boolean awaitsProof(int nextMinute) {
-        return rescue != null
-                && rescue.nextMinute() == nextMinute
-                && placement.holders().equals(List.of(rescue.survivor()));
+        return rescue != null && rescue.nextMinute() == nextMinute && leftToSurvivor();
+    }
+
+    public boolean leftToSurvivor() {
+        return rescue != null && placement.holders().equals(List.of(rescue.survivor()));
     }
 
     public LedgerShard with(Placement moved) {
@@ -94,12 +96,23 @@ public record LedgerShard(
         return new LedgerShard(id, range, placement, parent, child, null, null, lastRescue);
     }
 
-    /** This shard and its child, once it has split. */
+    /**
+     * This shard and its child, once it has split. A survivor's child shares its rescue, since the copies that were written off may
+     * have split off a child of the same id.
+     */
     public List<LedgerShard> halves() {
         List<HashRange> ranges = range.split(2);
+        long childsRescue = placement.members().size() == 1 ? lastRescue : 0;
         return List.of(
                 new LedgerShard(id, ranges.getFirst(), placement, parent, 0, null, storing, lastRescue),
-                new LedgerShard(splitChild, ranges.getLast(), placement, id, 0, null, storing, 0));
+                new LedgerShard(splitChild, ranges.getLast(), placement, id, 0, null, storing, childsRescue));
+    }
+
+    /** Whether the node has the one copy that the latest rescue goes on from, or the only copy of that one's child. */
+    public boolean goesOnFrom(String node) {
+        return rescue == null
+                ? placement.members().equals(List.of(node))
+                : rescue.survivor().equals(node);
     }
 
     public boolean isOnlyStoredBy(String node) {

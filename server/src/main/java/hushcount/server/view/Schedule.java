@@ -68,17 +68,20 @@ public record Schedule(
         if (days.stream().allMatch(Day::isComplete)) {
             return this;
         }
-        List<Day> complete = days.stream()
-                .map(day -> day.orWith(topology.counters().size(), startOf(day.number(), topology.origin())))
-                .toList();
+        List<Day> complete = days.stream().map(day -> completed(day, topology)).toList();
         return new Schedule(version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, lost, catalogue);
     }
 
     /** A restore moves {@code firstMinute} back, and an abandonment moves the origin on, so either may be the one to know. */
-    private int startOf(int day, Origin origin) {
-        return IntStream.of(firstMinute, origin.firstMinute())
-                .filter(minute -> Minutes.day(minute) == day)
-                .reduce(Minutes.firstOf(day), Math::max);
+    private Day completed(Day day, Topology topology) {
+        Day presumed = day.orWith(topology.counters().size(), orMidnight(firstMinute, day));
+        return day.firstMinute() > 0
+                ? presumed
+                : presumed.beginningNoEarlierThan(orMidnight(topology.origin().firstMinute(), day));
+    }
+
+    private static int orMidnight(int minute, Day day) {
+        return Minutes.day(minute) == day.number() ? minute : Minutes.firstOf(day.number());
     }
 
     /** No earlier cluster published before it, as far as is known. It is 0 while nothing is. */

@@ -58,10 +58,11 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         return progress.latestKnown() && (progress.published() != null || !mayHavePredecessor());
     }
 
-    /** Before a cluster's own first release, a hold, a spent budget and a closing can only come from an earlier one. */
+    /** Before a cluster's own first release, a hold, a spent budget, an unrecorded day and a closing can only come from an earlier one. */
     private boolean mayHavePredecessor() {
         return progress.halted()
                 || !schedule.expired().isEmpty()
+                || !schedule.unrecordedDays().isEmpty()
                 || schedule.days().stream().anyMatch(day -> day.closing() != null);
     }
 

@@ -62,6 +62,16 @@ class ClosedDayTest {
     }
 
     @Test
+    void aBackupGivesUpNoShardThatMayHaveTurnedUpSince() {
+        ObjectNode file = Json.MAPPER.valueToTree(backUp(DAY));
+        ((ObjectNode) file.required("day")).putArray("givenUpShards").add(5);
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        restore(Json.MAPPER.treeToValue(file, ClosedDay.class));
+        assertThat(cluster.state.schedule().day(DAY).orElseThrow().givenUpShards())
+                .isEmpty();
+    }
+
+    @Test
     void aDayThatOlderSettingsLetExpireComesBackUnderTheRestoredOnes() {
         ClosedDay backup = backUp(DAY);
         recreateAt(Minutes.lastOf(DAY + 3), retaining(2));

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,48 @@ class ControllerBackupTest {
 
         abandonNaming(3);
         assertThat(minutes).map(cluster.state.view()::standing).containsOnly(View.Unreadable.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoItsFirstMinutesIfTheNewOneWasCreatedOnThatDay(boolean hadAbandonedIt) {
+        if (hadAbandonedIt) {
+            abandon();
+        }
+        runUntilNoonOf(1);
+        ControllerBackup backup = backUp();
+        now = START + Duration.ofMinutes(30).toMillis();
+        cluster.state = Founding.inDoubt(Calendar.create(genesis(), now));
+        now = noonOf(1);
+        restore(backup);
+        abandonNaming(1);
+        View view = cluster.state.view();
+        assertThat(view.standing(PaperCluster.FIRST_MINUTE)).isEqualTo(View.Unreadable.UNKNOWN);
+        assertThat(view.standing(hadAbandonedIt ? Minutes.lastOf(DAY - 1) : PaperCluster.FIRST_MINUTE - 1))
+                .isEqualTo(View.Unreadable.NEVER);
+    }
+
+    @Test
+    void soDoTheDaysOfALaterBackupThatIsRestoredSecond() {
+        runUntilNoonOf(2);
+        ControllerBackup early = backUp();
+        runUntilNoonOf(4);
+        ControllerBackup late = backUp();
+        recreateFromCopiesAtNoonOf(1);
+        now = noonOf(4);
+        restore(early);
+        restore(late);
+        abandonNaming(4);
+        assertThat(cluster.state.view().standing(Minutes.lastOf(DAY + 3))).isEqualTo(View.Unreadable.UNKNOWN);
+    }
+
+    @Test
+    void withoutABackupTheLostClusterIsStillNotSaidToHavePublishedNothing() {
+        recreateFromCopiesAtNoonOf(2);
+        abandon();
+        runUntilNoonOf(3);
+        assertThat(budget(DAY, DAY + 3)).containsEntry("unrecorded_days", List.of("2026-03-07"));
+        assertThat(cluster.state.view().latestKnown()).isFalse();
     }
 
     @Test
@@ -328,6 +371,20 @@ class ControllerBackupTest {
     }
 
     @Test
+    void soIsAReplacedOneAsLongAsThreeNodesStay() {
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.settle();
+        ControllerState ofFour = cluster.state;
+        replaceFirstNode(4);
+        cluster.settle();
+        ControllerBackup backup = backUp();
+        cluster.state = ofFour;
+        restore(backup);
+        cluster.settle();
+        assertThat(cluster.state.policy().removed()).contains("n1");
+    }
+
+    @Test
     @KnownBug(ids = "S40", shownBy = "the ids whose certificates work")
     void aReplacedFirstNodeIsRefusedFromTheRestoreOn() {
         ControllerState first = cluster.state;
@@ -406,14 +463,7 @@ class ControllerBackupTest {
         cluster.commit(Calendar.rescue(cluster.state, roster.withVersion(roster.version() + 1)));
         abandon();
         assertThat(unrecordedDays()).containsExactly(2);
-
-        StagedViews views = new StagedViews() {
-            {
-                show(cluster.state.view());
-            }
-        };
-        assertThat(new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(DAY + 1, DAY + 2))
-                .containsEntry("unrecorded_days", List.of("2026-03-06", "2026-03-07"));
+        assertThat(budget(DAY + 1, DAY + 2)).containsEntry("unrecorded_days", List.of("2026-03-06", "2026-03-07"));
     }
 
     @Test
@@ -454,6 +504,15 @@ class ControllerBackupTest {
         assertThat(cluster.state.progress().halted())
                 .as("a successor on a day that the lost cluster had begun")
                 .isTrue();
+    }
+
+    private Map<String, Object> budget(int from, int to) {
+        StagedViews views = new StagedViews() {
+            {
+                show(cluster.state.view());
+            }
+        };
+        return new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(from, to);
     }
 
     private void store(String catalogue, Instant restoredFrom) {

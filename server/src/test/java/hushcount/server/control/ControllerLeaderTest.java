@@ -70,7 +70,8 @@ class ControllerLeaderTest implements Peers {
     @BeforeEach
     void lead() throws Exception {
         for (String node : NODES) {
-            new Witness(node, folder(node)).record(new Witness.Request(0, Witness.Adopt.UNUSED, Generations.NONE));
+            new Witness(node, folder(node), System::nanoTime)
+                    .record(new Witness.Request(0, Witness.Adopt.UNUSED, Generations.NONE));
         }
         replica.machine.apply(0, ControllerMachine.encode(Change.between(null, paper.state, null)));
         restart();
@@ -294,7 +295,7 @@ class ControllerLeaderTest implements Peers {
         for (String node : nodes) {
             Path file = folder(node).witness();
             Files.move(Files.copy(file, work.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
-            witnesses.put(node, new Witness(node, folder(node)));
+            witnesses.put(node, new Witness(node, folder(node), System::nanoTime));
         }
     }
 
@@ -308,7 +309,7 @@ class ControllerLeaderTest implements Peers {
 
     private void restart() throws Exception {
         for (String node : NODES) {
-            witnesses.put(node, new Witness(node, folder(node)));
+            witnesses.put(node, new Witness(node, folder(node), System::nanoTime));
         }
         board = new ViewBoard();
         var roster = replica.machine.state().topology().roster();

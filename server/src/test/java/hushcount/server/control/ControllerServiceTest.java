@@ -8,6 +8,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.LogEnd;
 import hushcount.server.raft.RaftHost;
@@ -15,17 +16,20 @@ import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** When a node waives the controller's restart gate. */
+/** When a node waives the controller's restart gate, and how often it tries to lead. */
 class ControllerServiceTest {
     private final List<NodeAddress> nodes = List.of(PaperCluster.node(0, 0), PaperCluster.node(1, 0));
     private final NodeConfig config =
@@ -51,25 +55,52 @@ class ControllerServiceTest {
         assertThat(overridesAtStart()).isOne();
     }
 
-    private int overridesAtStart() throws IOException {
+    @Test
+    void aLeaderThatCannotBeginRestsBetweenTriesHoweverOftenItIsWoken() throws IOException {
+        RosterKeeper.declareControllerLost(config, rosterFile());
         Peers peers = new MemoryNetwork().join("n1");
+        AtomicInteger tries = new AtomicInteger();
+        ClusterClock withoutTime = _ -> {
+            tries.incrementAndGet();
+            return OptionalLong.empty();
+        };
+        StagedReplica replica = new StagedReplica();
+        replica.leads = true;
+        long startNanos = System.nanoTime();
+
+        try (var _ = start(peers, replica, withoutTime)) {
+            Eventually.await("twenty tries", () -> {
+                var _ = peers.call(
+                        Peers.Lane.CONTROL, "n1", PeerMethod.REPORT, Protocol.NOTHING, Duration.ofMinutes(1));
+                return tries.get() > 20;
+            });
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(1900));
+    }
+
+    private int overridesAtStart() throws IOException {
+        StagedReplica replica = new StagedReplica();
+        try (var _ = start(new MemoryNetwork().join("n1"), replica, _ -> OptionalLong.empty())) {
+            Eventually.await("a second step", () -> replica.polls.get() > 1);
+        }
+        return replica.overrides.get();
+    }
+
+    private ControllerService start(Peers peers, Replica replica, ClusterClock clock) throws IOException {
         RosterKeeper rosters = rosters(peers);
         rosters.askAround(List.of());
-        StagedReplica replica = new StagedReplica();
-        try (var _ = new ControllerService(
+        return new ControllerService(
                 Environment.SYSTEM,
                 new Founding(config.genesis(), null, null, null),
                 peers,
                 new Host(replica),
                 new ControllerCopies(new NodeDirectory(directory), () -> null),
                 rosters,
-                _ -> OptionalLong.empty(),
+                clock,
                 null,
                 null,
-                null)) {
-            Eventually.await("a second step", () -> replica.polls.get() > 1);
-        }
-        return replica.overrides.get();
+                null);
     }
 
     private RosterKeeper rosters(Peers peers) throws IOException {
@@ -88,6 +119,11 @@ class ControllerServiceTest {
 
         @Override
         public void seed(long groupId, Path prepared) {}
+
+        @Override
+        public boolean isSeeded(long groupId) {
+            return false;
+        }
 
         @Override
         public void expectNew(long groupId) {}

@@ -106,6 +106,54 @@ class CounterPlannerTest {
         assertThat(four.state.topology().roster().node("n2")).isEmpty();
     }
 
+    /** The node deletes its copy on learning of the first move's end. */
+    @Test
+    void aMoveBackDoesNotEndOnAReportFromBeforeTheShardLeft() {
+        PaperCluster four = new PaperCluster(4, 0);
+        four.placeFirstCounter(new Placement(List.of("n1", "n2", "n3"), List.of("n1", "n2", "n4")));
+        four.plan();
+        Placement back = new Placement(List.of("n1", "n2", "n4"), List.of("n1", "n2", "n3"));
+        four.placeFirstCounter(back);
+        four.planOnLastReports();
+        assertThat(four.state.topology().counters().getFirst()).isEqualTo(back);
+    }
+
+    @Test
+    void norDoesAMoveEndOnAReportFromBeforeTheNewestRelease() {
+        PaperCluster four = new PaperCluster(4, 0);
+        Placement move = new Placement(List.of("n1", "n2", "n3"), List.of("n1", "n2", "n4"));
+        four.placeFirstCounter(move);
+        four.stuckAt.put("n4", PaperCluster.FIRST_MINUTE - 1);
+        four.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
+        four.nodeReports.watchMoves(four.state.view());
+        assertThat(four.publish()).isTrue();
+        four.planOnLastReports();
+        assertThat(four.state.topology().counters().getFirst()).isEqualTo(move);
+    }
+
+    @Test
+    void newShardsGoToNoNodeThatIsSilentOrThatANewLeaderHasYetToHear() {
+        ControllerState before = cluster.state;
+        ControllerState grown =
+                CounterPlanner.grow(before, before.topology().counters().size() + 12);
+        NodeReports ofNewLeader = new NodeReports();
+        ofNewLeader.advance(0, before.topology().roster());
+        for (NodeReports reports : List.of(cluster.nodeReports, ofNewLeader)) {
+            List<Placement> all = CounterPlanner.avoidSilentNodes(before, grown, reports)
+                    .topology()
+                    .counters();
+            assertThat(all.subList(before.topology().counters().size(), all.size()))
+                    .hasSize(12)
+                    .allSatisfy(added -> assertThat(added.members()).hasSize(3).doesNotContainAnyElementsOf(lost));
+        }
+        assertThat(grown.topology()
+                        .counters()
+                        .subList(
+                                before.topology().counters().size(),
+                                grown.topology().counters().size()))
+                .anyMatch(added -> lost.stream().anyMatch(added::heldBy));
+    }
+
     private static PaperCluster lackingADay() {
         PaperCluster four = new PaperCluster(4, 0);
         four.settle();

@@ -76,8 +76,8 @@ class FoundingTest {
         assertThat(from(original, genesis, clockAt(weekLater()))
                         .create(NOW)
                         .progress()
-                        .halted())
-                .isTrue();
+                        .holds())
+                .containsExactlyInAnyOrder(Hold.UNCLAIMED, Hold.UNBEGUN);
     }
 
     @Test
@@ -92,8 +92,8 @@ class FoundingTest {
         assertThat(from(original, real, clockAt(today))
                         .create(weekLater())
                         .progress()
-                        .halted())
-                .isTrue();
+                        .holds())
+                .containsExactlyInAnyOrder(Hold.UNCLAIMED, Hold.UNBEGUN);
     }
 
     @Test

@@ -86,6 +86,9 @@ final class PaperCluster {
     /** The nodes whose such copies have a damaged file of it. */
     final Set<String> withRemnants = new HashSet<>();
 
+    /** The nodes that have that day after all, and do not pass it on. */
+    final Set<String> withLastCopies = new HashSet<>();
+
     final Set<String> withUnknownDay = new HashSet<>();
 
     /** What each copy of a ledger reports, from the next minute on. */
@@ -176,27 +179,30 @@ final class PaperCluster {
             String node = address.id();
             if (!down.contains(node)) {
                 NodeMemory memory = memory(node);
-                nodeReports.hear(new NodeReport(
-                        node,
-                        Program.VERSION,
-                        List.of(),
-                        fullDisks.contains(node),
-                        failedDisks.contains(node),
-                        ClockOffset.NONE,
-                        memory,
-                        crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
-                        withoutSharedFiles.contains(node)
-                                ? List.of()
-                                : state.view().sharedFiles(),
-                        controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
-                        topology.ledgers().stream()
-                                .filter(shard -> shard.placement().heldBy(node))
-                                .map(shard -> ledger(node, shard))
-                                .toList(),
-                        IntStream.range(0, topology.counters().size())
-                                .filter(shard -> topology.counters().get(shard).heldBy(node))
-                                .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
-                                .toList()));
+                nodeReports.hear(
+                        new NodeReport(
+                                node,
+                                Program.VERSION,
+                                List.of(),
+                                fullDisks.contains(node),
+                                failedDisks.contains(node),
+                                ClockOffset.NONE,
+                                memory,
+                                crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
+                                withoutSharedFiles.contains(node)
+                                        ? List.of()
+                                        : state.view().sharedFiles(),
+                                controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
+                                topology.ledgers().stream()
+                                        .filter(shard -> shard.placement().heldBy(node))
+                                        .map(shard -> ledger(node, shard))
+                                        .toList(),
+                                IntStream.range(0, topology.counters().size())
+                                        .filter(shard ->
+                                                topology.counters().get(shard).heldBy(node))
+                                        .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
+                                        .toList()),
+                        state.version());
             }
         }
     }
@@ -204,7 +210,11 @@ final class PaperCluster {
     /** Lets a second pass, and says whether the planner changed anything. */
     boolean plan() {
         report((_, _) -> List.of());
-        nodeReports.watchMoves(state.topology());
+        return planOnLastReports();
+    }
+
+    boolean planOnLastReports() {
+        nodeReports.watchMoves(state.view());
         Optional<ControllerState> next = Planner.next(
                 state, nodeReports, committed(state.topology().roster().controller()));
         next.ifPresent(this::commit);
@@ -221,6 +231,13 @@ final class PaperCluster {
         for (long waited = 0; waited <= NodeReports.GONE_AFTER_MILLIS; waited += 1000) {
             report((_, _) -> List.of());
         }
+    }
+
+    void placeFirstCounter(Placement placement) {
+        Topology old = state.topology();
+        commit(state.with(old.withCounters(
+                Stream.concat(Stream.of(placement), old.counters().stream().skip(1))
+                        .toList())));
     }
 
     List<Placement> placements() {
@@ -276,6 +293,7 @@ final class PaperCluster {
         DayRuns firstDay = DayRuns.of(List.of(Minutes.day(FIRST_MINUTE)));
         boolean givenUp = state.schedule().day(Minutes.day(FIRST_MINUTE)).stream()
                 .anyMatch(day -> day.givenUpShards().contains(shard));
+        boolean lacks = lacking.contains(shard) && !withLastCopies.contains(node);
         return new CounterCopy(
                 shard,
                 state.topology().origin().firstMinute(),
@@ -285,8 +303,9 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::sum).toList(),
                 stuckAt.getOrDefault(node, state.progress().firstUnagreedMinute() - 1 - unsavedMinutes),
                 (!restarted || unsavedMinutes == 0) && !neverArriving.contains(node),
-                lacking.contains(shard) && !givenUp ? firstDay : DayRuns.NONE,
-                !lacking.contains(shard) && givenUp ? firstDay : DayRuns.NONE,
+                lacks && !givenUp ? firstDay : DayRuns.NONE,
+                !lacks && givenUp ? firstDay : DayRuns.NONE,
+                !lacks && givenUp,
                 lacking.contains(shard) && withRemnants.contains(node),
                 withUnknownDay.contains(node),
                 lackingDisk.contains(node),

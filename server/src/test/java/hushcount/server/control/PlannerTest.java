@@ -303,6 +303,27 @@ class PlannerTest {
     }
 
     @Test
+    void aSplitEndsNoRescueBeforeItsSurvivorLeads() {
+        PaperCluster cluster = new PaperCluster(7, 0);
+        Topology topology = cluster.state.topology();
+        LedgerShard shard = topology.ledgers().getFirst();
+        String survivor = shard.placement().members().getLast();
+        var order = new LedgerShard.Rescue(survivor, 1, null, 0);
+        var splitting = new LedgerShard(shard.id(), shard.range(), Placement.on(List.of(survivor)), 0, 99, order);
+        cluster.state = cluster.state.with(topology.withLedgers(topology.ledgers().stream()
+                .map(other -> other.equals(shard) ? splitting : other)
+                .toList()));
+        cluster.disproven.add(survivor);
+
+        cluster.plan();
+        assertThat(cluster.state.topology().ledger(shard.id())).contains(splitting);
+
+        cluster.disproven.clear();
+        cluster.plan();
+        assertThat(cluster.state.topology().ledger(99)).isPresent();
+    }
+
+    @Test
     void theControllerSpreadsOverTheZonesInWhateverOrderNodesJoin() {
         PaperCluster cluster = new PaperCluster(3, 3);
         for (List<Integer> joining : List.of(List.of(3, 6), List.of(4, 5, 7, 8))) {

@@ -16,6 +16,7 @@ final class StagedReplica implements Replica {
     final AtomicInteger polls = new AtomicInteger();
 
     volatile boolean committing = true;
+    volatile boolean leads;
 
     @Override
     public CompletableFuture<byte[]> propose(byte[] entry) {
@@ -37,7 +38,7 @@ final class StagedReplica implements Replica {
     @Override
     public boolean isLeader() {
         polls.incrementAndGet();
-        return false;
+        return leads;
     }
 
     @Override

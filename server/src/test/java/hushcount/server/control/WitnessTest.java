@@ -186,6 +186,6 @@ class WitnessTest {
     }
 
     private Witness restart() throws IOException {
-        return new Witness("n1", node);
+        return new Witness("n1", node, System::nanoTime);
     }
 }

@@ -3,12 +3,14 @@ package hushcount.server.counter;
 import static hushcount.server.counter.CounterCluster.DAY;
 import static hushcount.server.counter.CounterCluster.MIDNIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +48,29 @@ class BackupsTest {
         }
     }
 
-    /** A restore gives an abandoned day its end back, and the archive to one holder. */
+    @Test
+    void oneHolderOfThreeIsNotEnoughForARestoreNorForALaterEnd(@TempDir Path root) throws IOException {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1", "n2", "n3")) {
+            cluster.playThrough(MIDNIGHT + 1445);
+            byte[] archive = Files.readAllBytes(awaitArchive(cluster, "n1"));
+            awaitArchive(cluster, "n2");
+            cluster.stopAllBut("n1");
+            View view = cluster.current();
+            Publication closing = view.newestOf(DAY).orElseThrow().proof();
+            var backups = cluster.service("n1").backups();
+            assertThat(backups.reaches(view, SHARD, closing))
+                    .as("with one copy")
+                    .isFalse();
+            assertThatThrownBy(() -> backups.restore(view, DAY, SHARD, out -> out.write(archive)))
+                    .isInstanceOf(IOException.class);
+
+            cluster.start("n2");
+            Eventually.await("the second copy", () -> backups.reaches(view, SHARD, closing));
+            backups.restore(view, DAY, SHARD, out -> out.write(archive));
+        }
+    }
+
+    /** A restore gives an abandoned day its end back, and the archive to only some holders. */
     @Test
     void aCopyWhoseArchiveEndsBeforeItsDayDoesIsNotWholeUntilItHasTheRest(@TempDir Path root) throws IOException {
         Path cutShort;

@@ -234,6 +234,11 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         announce();
     }
 
+    void giveUp(int day, int shard) {
+        days.put(day, days.get(day).withGivenUp(List.of(shard)));
+        announce();
+    }
+
     void retainFrom(int day) {
         firstRetainedDay = day;
         days.keySet().removeIf(number -> number < day);
@@ -290,9 +295,11 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         days.put(day, days.get(day).closedWith(published));
     }
 
+    /** As for the controller, a copy that has moved away does not count, although its node may still report it. */
     private List<Long> agreed(int minute) {
-        List<CounterCopy> copies = running.values().stream()
-                .flatMap(node -> node.service().report().stream())
+        List<CounterCopy> copies = running.keySet().stream()
+                .filter(placement::heldBy)
+                .flatMap(node -> service(node).report().stream())
                 .toList();
         int quorum = Math.min(2, placement.members().size());
         return IntStream.range(0, shardsOf(Minutes.day(minute)))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
+import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.view.Placement;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,30 @@ class HandoverTest {
             cluster.start("n2");
             Eventually.await("n3 has deleted its copies", () -> hasNothing(cluster, "n3"));
             assertThat(has(cluster, "n2", DAY) && has(cluster, "n2", DAY + 1)).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatWasGivenUpIsHandedOverBeforeItIsDeleted(boolean restarts) {
+        try (var cluster = withTwoDaysOnN3()) {
+            cluster.giveUp(DAY, 2);
+            assertThat(cluster.service("n3").report())
+                    .map(CounterCopy::holdsGivenUpDay)
+                    .containsExactly(false, false, true, false);
+            if (restarts) {
+                cluster.stop("n3");
+            }
+            cluster.place(Placement.on(List.of("n1")));
+            if (restarts) {
+                cluster.start("n3");
+            }
+            Eventually.await(
+                    "n3 has closed its copies",
+                    () -> cluster.service("n3").report().isEmpty());
+            cluster.start("n1");
+            Eventually.await("n3 has deleted its copies", () -> hasNothing(cluster, "n3"));
+            assertThat(cluster.file("n1", 2, DAY, "archive")).exists();
         }
     }
 

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -209,6 +210,44 @@ class RecoveryTest {
         await(
                 "nothing stays aside",
                 () -> NODES.stream().noneMatch(node -> Files.exists(cluster.file(node, 0, DAY, "aside"))));
+    }
+
+    @Test
+    void logsThatSeemedToEndEarlyAtEveryStartAreTakenBack() throws IOException {
+        cluster.awaitWhole();
+        Map<Path, Long> earlyEnds = new HashMap<>();
+        for (int copy = 0; copy < NODES.size() * SHARDS; copy++) {
+            Path log = cluster.file(NODES.get(copy / SHARDS), copy % SHARDS, DAY, "log");
+            earlyEnds.put(log, Files.size(log));
+        }
+        cluster.playThrough(EVENING);
+        cluster.playThrough(EVENING + 5);
+        cluster.awaitWhole();
+        NODES.forEach(cluster::stop);
+        Map<Path, Long> links = new HashMap<>();
+        for (var end : earlyEnds.entrySet()) {
+            // By this name the same file is mended, wherever it is by then.
+            links.put(Files.createLink(root.resolve("link" + links.size()), end.getKey()), end.getValue());
+            flipByte(end.getKey(), end.getValue());
+        }
+        NODES.forEach(node -> cluster.start(
+                node,
+                (from, shards) -> from.openMinute() == EVENING + 1
+                        ? CompletableFuture.completedFuture(DeadEnd.TRIMMED)
+                        : cluster.ledgers.pull(from, shards)));
+        await(
+                "every copy has saved one minute again, and cannot go on",
+                () -> NODES.stream()
+                                .flatMap(node -> cluster.service(node).report().stream())
+                                .filter(copy -> copy.durableMinute() == EVENING && copy.trouble() != null)
+                                .count()
+                        == links.size());
+        for (var link : links.entrySet()) {
+            flipByte(link.getKey(), link.getValue());
+        }
+        cluster.playThrough(EVENING + 6);
+        new Expect(cluster, DAY).everySeries();
+        cluster.awaitWhole();
     }
 
     @Test

@@ -234,6 +234,100 @@ class ChangedKeysTest extends WithStagedNode {
                 .isEqualTo(node.get("/v1/counts?artist=Cy&region=US").json().required("count"));
     }
 
+    @Test
+    void aSumIsNullIfAnArtistSharesEventsWithAKeyOfOtherFields() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide\nother,Bo,Live");
+
+        assertThat(hasSum("{'artist':'Ada'}," + track("hit"))).isFalse();
+        assertThat(hasSum("{'artist':'Ada'}," + key("Ada"))).isFalse();
+        assertThat(hasSum("{'artist':'Ada'}," + track("other") + "," + key("Cy")))
+                .isTrue();
+        assertThat(hasSum("{'track':'hit'}," + track("hit")))
+                .as("keys that the catalogue has no part in are added as given")
+                .isTrue();
+    }
+
+    @Test
+    void orWithOneThatTracksCannotStandInFor() throws Exception {
+        plan(
+                TODAY,
+                StagedNode.parameters(
+                        KEY,
+                        Stream.of("track,artist", "artist", "album", "region")
+                                .map(fields -> new KeySpec(List.of(fields.split(",")), 0.1))
+                                .toList()));
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist,album\nhit,Ada,Low Tide\nother,Bo,Live\n");
+
+        for (String one : List.of("{'track':'hit','artist':'Ada'},", "{'artist':'Ada'},")) {
+            assertThat(hasSum(one + "{'album':'Low Tide'}")).isFalse();
+            assertThat(hasSum(one + "{'region':'US'}")).isFalse();
+            assertThat(hasSum(one + track("hit"))).isFalse();
+            assertThat(hasSum(one + "{'album':'Live'}")).isTrue();
+            assertThat(hasSum(one + "{'artist':'Bo'}")).isTrue();
+        }
+        assertThat(hasSum("{'track':'new','artist':'Cy'},{'artist':'Cy'}")).isFalse();
+    }
+
+    @Test
+    void aSumHasNoChangeIfTheTracksThatStandInForAnArtistShareEventsWithAnotherKey() throws Exception {
+        List<KeySpec> rollups = Stream.of("track", "artist,region", "artist")
+                .map(fields -> new KeySpec(List.of(fields.split(",")), 0.1))
+                .toList();
+        plan(YESTERDAY, StagedNode.parameters(KEY, rollups.subList(0, 2)));
+        plan(TODAY, StagedNode.parameters(KEY, rollups));
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\nhit,Bo\nother,Cy\n");
+        String question = "{'since':'330m','keys':[{'artist':'Ada'},%s]}";
+
+        JsonNode duet = node.ask("/v1/counts", question.formatted(key("Bo"))).json();
+        JsonNode apart = node.ask("/v1/counts", question.formatted(key("Cy"))).json();
+
+        assertThat(duet.at("/sum/count").isNumber()).isTrue();
+        assertThat(duet.at("/sum/change").isNull()).isTrue();
+        assertThat(duet.required("rows")).allMatch(row -> row.required("change").isNumber());
+        assertThat(apart.at("/sum/change").isNumber()).isTrue();
+    }
+
+    @Test
+    void aSeriesIsRefusedIfItsLabelWouldBeAFieldOnSomeDaysOnly() throws Exception {
+        beginArtistRollupToday("hit,Ada,Low Tide");
+        plan(
+                YESTERDAY,
+                StagedNode.parameters(
+                        KEY, List.of(new KeySpec(List.of("track"), 0.2), new KeySpec(List.of("track", "type"), 0.2))));
+        String question =
+                "{'from':'2026-03-05','per':'1d','group_by':['%1$s'],'keys':[{'track':'hit','%1$s':'single'}]}";
+
+        assertThat(node.ask("/v1/series", question.formatted("type")).refusal())
+                .startsWith("400")
+                .contains("some of these days");
+        assertThat(node.ask("/v1/series", question.formatted("kind")).status()).isEqualTo(200);
+    }
+
+    @Test
+    void onlyTheGroupThatWouldHaveEventsTwiceIsNull() throws Exception {
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\nother,Bo\n");
+        String question = "{%s,'group_by':['artist'],'keys':[{'artist':'Ada'}," + track("hit") + ",{'artist':'Bo'}]}";
+
+        assertOnlyAdaLacks("change", node.ask("/v1/counts", question.formatted("'since':'1h'")));
+        assertOnlyAdaLacks("count", node.ask("/v1/series", question.formatted("'per':'1d'")));
+        assertOnlyAdaLacks("period_events", node.ask("/v1/movers", question.formatted("'since':'1h'")));
+    }
+
+    private static void assertOnlyAdaLacks(String column, StagedNode.Answer answer) {
+        assertThat(answer.json().required("rows"))
+                .hasSize(2)
+                .filteredOn(row -> row.required(column).isNull())
+                .extracting(row -> row.required("artist").asString())
+                .containsExactly("Ada");
+    }
+
+    private boolean hasSum(String keys) throws Exception {
+        JsonNode answer = node.lookUp("{'keys':[" + keys + "]}").json();
+        assertThat(answer.required("rows"))
+                .allMatch(row -> row.required("count").isNumber());
+        return answer.required("sum").required("count").isNumber();
+    }
+
     private void assertSumsAreOfTracks(String keys, String... tracks) throws Exception {
         String ofTracks = Stream.of(tracks).map(ChangedKeysTest::track).collect(Collectors.joining(","));
         for (String period : List.of("", "'since':'330m',")) {

@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 /** Under {@code lookups = "listed"}, a key that became listed within a period has no change, and no answer may hide that. */
 class HiddenKeysTest extends WithStagedNode {
     private static final String BOTH = "'keys':[{'track':'old','region':'US'},{'track':'new','region':'US'}]";
+    private static final String WITH_GONE = "'keys':[{'track':'old','region':'US'},{'track':'gone','region':'US'}]";
 
     @BeforeEach
     void listANewTrack() throws Exception {
@@ -60,15 +61,28 @@ class HiddenKeysTest extends WithStagedNode {
 
     @Test
     void norHasOneThatHoldsAKeyWhichWasListedOnlyYesterday() throws Exception {
-        node.counters.play(5000, 0, "gone", "US");
-        node.counters.listOnlyBefore(StagedController.minute("2026-03-06T00:00:00Z"), "gone", "US");
+        listOnlyYesterday();
 
-        JsonNode sum = node.lookUp(
-                        "{'since':'330m','keys':[{'track':'old','region':'US'},{'track':'gone','region':'US'}]}")
-                .json()
-                .required("sum");
+        JsonNode sum = node.lookUp("{'since':'330m'," + WITH_GONE + "}").json().required("sum");
 
         assertThat(sum.required("change").isNull()).isTrue();
+    }
+
+    @Test
+    void norHasItsGroupAMovementFromAPeriodThatCrossedMidnight() throws Exception {
+        listOnlyYesterday();
+
+        JsonNode row = node.ask(
+                        "/v1/movers", "{'since':'170m','against':'170m','group_by':['region']," + WITH_GONE + "}")
+                .json()
+                .at("/rows/0");
+
+        assertThat(row.required("movement").isNull()).isTrue();
+    }
+
+    private void listOnlyYesterday() {
+        node.counters.play(5000, 0, "gone", "US");
+        node.counters.listOnlyBefore(StagedController.minute("2026-03-06T00:00:00Z"), "gone", "US");
     }
 
     @Test

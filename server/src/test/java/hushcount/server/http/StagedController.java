@@ -46,6 +46,8 @@ final class StagedController extends StagedViews implements ControllerClient {
     final List<DayPlan> plans = new ArrayList<>();
     volatile StoredCatalogue catalogue;
     volatile int published = LATEST;
+    volatile int firstOfSchedule = FIRST;
+    volatile int firstOfOrigin = FIRST;
     volatile int firstRetainedDay;
     volatile List<Integer> unrecordedDays = List.of();
     /** The last release of the first day, which was abandoned if that is before its end. */
@@ -97,13 +99,13 @@ final class StagedController extends StagedViews implements ControllerClient {
                 new Topology(
                         version,
                         new Roster(1, List.of(self), here),
-                        new Origin(FIRST, 0, List.of()),
+                        new Origin(firstOfOrigin, 0, List.of()),
                         List.of(new LedgerShard(1, HashRange.ALL, here, 0, 0, null)),
                         List.of(here),
                         List.copyOf(tokens)),
                 new Schedule(
                         version,
-                        FIRST,
+                        firstOfSchedule,
                         firstRetainedDay,
                         days.stream()
                                 .filter(day -> day.number() >= firstRetainedDay)

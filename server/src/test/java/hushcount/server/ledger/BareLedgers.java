@@ -13,6 +13,7 @@ import hushcount.privacy.DaySecret;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.RatisHost;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
@@ -44,20 +45,38 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** Ledger services on real Raft in one process, with the test in the controller's place. */
+/** Ledger services in one process, with the test in the controller's place. */
 final class BareLedgers extends StagedViews implements AutoCloseable {
     private static final Caps CAPS = new Caps(100, 2, 0);
 
-    private record Node(FileCopier copier, RatisHost raft, LedgerService service) {}
+    interface Hosts {
+        RaftHost start(Path directory, Peers peers, FileCopier copier) throws IOException;
+    }
 
-    final MemoryNetwork network = new MemoryNetwork();
+    private record Node(FileCopier copier, RaftHost raft, LedgerService service) {}
+
+    final MemoryNetwork network;
     volatile long freeBytes = Long.MAX_VALUE;
 
+    private final Environment env;
+    private final Hosts hosts;
     private final Path root;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
 
-    /** Starts those nodes, with shard 1 on all of them. */
+    /** On real Raft. */
     BareLedgers(Path root, List<String> members) throws IOException {
+        this(
+                Environment.SYSTEM,
+                (directory, peers, copier) -> new RatisHost(directory, peers, copier, new PrometheusRegistry()),
+                root,
+                members);
+    }
+
+    /** Starts those nodes, with shard 1 on all of them. */
+    BareLedgers(Environment env, Hosts hosts, Path root, List<String> members) throws IOException {
+        this.env = env;
+        this.hosts = hosts;
+        network = new MemoryNetwork(env);
         this.root = root;
         Schedule schedule = new Schedule(1, NOON, 0, List.of(day(DAY, CAPS), day(DAY + 1, CAPS)));
         show(new View(
@@ -76,11 +95,10 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     void start(String id, ClusterView views) throws IOException {
         Peers peers = network.join(id);
-        FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
-        PrometheusRegistry registry = new PrometheusRegistry();
-        RatisHost raft = new RatisHost(directoryOf(id).resolve("raft"), peers, copier, registry);
+        FileCopier copier = new FileCopier(env, peers);
+        RaftHost raft = hosts.start(directoryOf(id).resolve("raft"), peers, copier);
         LedgerService service = new LedgerService(
-                Environment.SYSTEM,
+                env,
                 GENESIS,
                 directoryOf(id).resolve("ledger"),
                 raft,
@@ -88,7 +106,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 views,
                 new TestClock(0, () -> current().progress()),
                 new DiskGuard(() -> freeBytes, 0),
-                registry);
+                new PrometheusRegistry());
         nodes.put(id, new Node(copier, raft, service));
     }
 
@@ -151,20 +169,22 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         return Ingest.decodeAnswer(on(id).ingest(request).join()).getFirst();
     }
 
-    /** Offers the events to each node in turn until one judges them, with the try number that it asks for. */
     Verdicts send(int shard, Event... events) {
-        return Eventually.obtain(
-                "a leader",
-                () -> Stream.of(nodes.keySet().toArray(String[]::new))
-                        .map(id -> {
-                            Ingest.Outcome first = offer(id, shard, events);
-                            return first instanceof Ingest.Fenced fenced
-                                    ? offer(id, shard, new Stamp(0, fenced.floor()), events)
-                                    : first;
-                        })
-                        .filter(Ingest.Judged.class::isInstance)
-                        .map(outcome -> ((Ingest.Judged) outcome).verdicts())
-                        .findFirst());
+        return Eventually.obtain("a leader", () -> trySend(shard, events));
+    }
+
+    /** Offers the events to each node in turn until one judges them, with the try number that it asks for. */
+    Optional<Verdicts> trySend(int shard, Event... events) {
+        return Stream.of(nodes.keySet().toArray(String[]::new))
+                .map(id -> {
+                    Ingest.Outcome first = offer(id, shard, events);
+                    return first instanceof Ingest.Fenced fenced
+                            ? offer(id, shard, new Stamp(0, fenced.floor()), events)
+                            : first;
+                })
+                .filter(Ingest.Judged.class::isInstance)
+                .map(outcome -> ((Ingest.Judged) outcome).verdicts())
+                .findFirst();
     }
 
     static void until(BooleanSupplier condition) {

@@ -5,15 +5,18 @@ import static hushcount.server.ledger.Fixtures.FIELDS;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.raft.ReplicatedMachine.Remainder;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
@@ -46,6 +49,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long FLOOR_BYTES = RESERVE_BYTES / 32;
     private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
     private static final DayRules RULES = Fixtures.rules(DAY, new Caps(100, 2, 0));
+    private static final byte[] SPLIT = new Entry(List.of(), T0 + Minutes.MILLIS, 2, List.of()).encode();
 
     @TempDir
     Path root;
@@ -318,6 +322,63 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
         }
     }
 
+    @Test
+    void aRestartedCopyFoldsASplitWhoseChildIsOnItsNode() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (var parent = machine(1)) {
+            parent.reset();
+            play(parent, 1);
+            parent.snapshot(snapshot).write();
+            Manifest.seal(snapshot);
+            split(parent);
+        }
+        claimFirstState(2).orElseThrow().close();
+
+        try (var restarted = machine(1);
+                var child = machine(2)) {
+            Path folded = Files.createDirectory(root.resolve("folded"));
+            restarted.fold(Optional.of(snapshot), apply -> apply.accept(SPLIT), folded);
+            Manifest.seal(folded);
+
+            restarted.restore(folded);
+            child.restore(root.resolve("seed"));
+            assertThat(restarted.standing().children()).containsExactly(2);
+            assertRemembers(restarted, 1);
+            assertRemembers(child, 1);
+        }
+    }
+
+    @Test
+    @KnownBug(
+            ids = {"N14", "H89"},
+            shownBy = "its log holds an unfinished split")
+    void aCopyFoldsASplitThatItHasNotApplied() throws IOException {
+        try (var machine = machine(1)) {
+            assertFolds(machine, apply -> apply.accept(SPLIT));
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "N14", shownBy = "it lacks the memory to erase its listeners")
+    void aCopyFoldsWithoutTheMemoryToLoad() throws IOException {
+        try (var machine = machine(1)) {
+            admitsLoads = false;
+            assertFolds(machine, _ -> {});
+        }
+    }
+
+    /** From a snapshot with listeners. */
+    private void assertFolds(LedgerMachine machine, ReplicatedMachine.Entries entries) throws IOException {
+        machine.reset();
+        play(machine, 1);
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        machine.snapshot(snapshot).write();
+        Manifest.seal(snapshot);
+        Path folded = Files.createDirectory(root.resolve("folded"));
+        assertThatCode(() -> machine.fold(Optional.of(snapshot), entries, folded))
+                .doesNotThrowAnyException();
+    }
+
     @AfterEach
     void freeFirstState() {
         claimFirstState(2).ifPresent(Ledger::close);
@@ -336,7 +397,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     }
 
     private static void split(LedgerMachine parent) throws IOException {
-        parent.apply(0, new Entry(List.of(), T0 + Minutes.MILLIS, 2, List.of()).encode());
+        parent.apply(0, SPLIT);
     }
 
     private static void assertRemembers(LedgerMachine machine, int lastId) throws IOException {
@@ -411,6 +472,11 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
         Manifest.seal(snapshot);
         Files.move(snapshot, root.resolve("seed"));
         firstState = state;
+    }
+
+    @Override
+    public boolean holdsChild(int child) {
+        return child == 2 && Files.exists(root.resolve("seed"));
     }
 
     @Override

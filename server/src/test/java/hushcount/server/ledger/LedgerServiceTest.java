@@ -313,10 +313,7 @@ class LedgerServiceTest {
     void capsIdsAndTheChainSurviveASplitAMoveAndARescue() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             List<HashRange> halves = HashRange.ALL.split(2);
-            int user = IntStream.range(0, 99)
-                    .filter(each -> halves.getLast().contains(new Event(each, 0, 0, "").listenerHash()))
-                    .findFirst()
-                    .orElseThrow();
+            int user = userOfUpperHalf();
             Event[] events = {
                 new Event(user, 1, T0, "x"), new Event(user, 2, T0 + Minutes.MILLIS, "x"), new Event(user, 3, T0, "x")
             };
@@ -408,6 +405,69 @@ class LedgerServiceTest {
     }
 
     @Test
+    void norDoesTheChildThatTheySplitOff() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            ledgers.send(1, new Event(100, 1, T0, "x"));
+            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            ledgers.stop("c");
+            Event writtenOff = new Event(userOfUpperHalf(), 2, T0, "x");
+            ledgers.send(1, writtenOff);
+            until(() -> Stream.of("a", "b").allMatch(id -> ledgers.copy(id, 1).isPresent()));
+            ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 2, null));
+            splitOn(ledgers, List.of("a", "b"));
+            ledgers.stop("a");
+            ledgers.stop("b");
+
+            Placement alone = Placement.on(List.of("c"));
+            var order = new LedgerShard.Rescue("c", 5, null, NOON);
+            ledgers.place(new LedgerShard(1, HashRange.ALL, alone, 0, 0, order));
+            ledgers.start("c");
+            Event kept = new Event(userOfUpperHalf(), 3, T0, "y");
+            ledgers.send(1, kept);
+            LedgerShard splitting = new LedgerShard(1, HashRange.ALL, alone, 0, 2, order);
+            ledgers.place(splitting);
+            splitOn(ledgers, List.of("c"));
+            LedgerShard parent = splitting.halves().getFirst();
+            LedgerShard child = splitting.halves().getLast();
+            ledgers.place(parent, child);
+            assertThat(ledgers.send(2, kept).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+
+            ledgers.place(parent, child.with(new Placement(List.of("c"), THREE)));
+            ledgers.start("a");
+            ledgers.start("b");
+            until(() -> ledgers.copy("a", 2)
+                    .filter(copy -> copy.leader() && copy.members().size() == 3)
+                    .isPresent());
+            assertThat(ledgers.send(2, kept).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+            assertThat(ledgers.send(2, writtenOff).verdict(0)).isEqualTo(Verdict.COUNTED);
+        }
+    }
+
+    /** The controller lists the child only then. */
+    @Test
+    void aSurvivorThatHasSplitAlreadyComesToLeadAlone() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            Event event = new Event(userOfUpperHalf(), 1, T0, "x");
+            ledgers.send(1, event);
+            until(() -> THREE.stream().allMatch(id -> ledgers.copy(id, 1).isPresent()));
+            ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 2, null));
+            splitOn(ledgers, THREE);
+            ledgers.stop("a");
+            ledgers.stop("b");
+
+            var order = new LedgerShard.Rescue("c", 5, null, NOON);
+            var rescued = new LedgerShard(1, HashRange.ALL, Placement.on(List.of("c")), 0, 2, order);
+            ledgers.place(rescued);
+            until(() -> ledgers.copy("c", 1)
+                    .filter(copy -> copy.leader() && copy.members().size() == 1)
+                    .isPresent());
+
+            ledgers.place(rescued.halves().toArray(LedgerShard[]::new));
+            assertThat(ledgers.send(2, event).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+        }
+    }
+
+    @Test
     void theOtherCopiesOutlastASurvivorThatLacksARelease() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
@@ -466,6 +526,25 @@ class LedgerServiceTest {
             assertThat(answerOf(ledgers, new Stamp(Fence.EVERY_PRODUCER, Fence.ceiling(NOON)), early))
                     .isInstanceOf(Ingest.Fenced.class);
             assertThat(ledgers.send(1, early).verdict(0)).isEqualTo(Verdict.COUNTED);
+        }
+    }
+
+    private static int userOfUpperHalf() {
+        HashRange upper = HashRange.ALL.split(2).getLast();
+        return IntStream.range(0, 99)
+                .filter(each -> upper.contains(new Event(each, 0, 0, "").listenerHash()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Ends minutes, and publishes none, until a seal has split shard 1 on those nodes. */
+    private static void splitOn(BareLedgers ledgers, List<String> nodes) {
+        while (!nodes.stream()
+                .allMatch(id -> ledgers.copy(id, 1).orElseThrow().children().contains(2))) {
+            long now = ledgers.current().progress().testClockMillis();
+            ledgers.set(new Progress(null, NOON, 0, now + Minutes.MILLIS, 0));
+            until(() -> nodes.stream()
+                    .allMatch(id -> ledgers.copy(id, 1).orElseThrow().sealedMinute() >= now / Minutes.MILLIS));
         }
     }
 

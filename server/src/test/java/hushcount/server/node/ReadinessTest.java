@@ -26,9 +26,10 @@ class ReadinessTest extends StagedViews implements Clock {
     private long nanos;
     private long fetchedBytes;
     private boolean loading;
+    private boolean controllerCopyWorks = true;
     private DayRuns lackedDays = DayRuns.of(List.of(1));
     private final Readiness readiness =
-            new Readiness(this, "n1", this, () -> true, this::report, () -> fetchedBytes, () -> loading);
+            new Readiness(this, "n1", this, () -> controllerCopyWorks, this::report, () -> fetchedBytes, () -> loading);
 
     ReadinessTest() {
         Placement here = Placement.on(List.of("n1"));
@@ -67,6 +68,15 @@ class ReadinessTest extends StagedViews implements Clock {
     }
 
     @Test
+    void noWaitMakesUpForItsCopyOfTheController() {
+        controllerCopyWorks = false;
+        assertThat(isReadyAfter(Duration.ZERO)).isFalse();
+        assertThat(isReadyAfter(Duration.ofMinutes(5))).isFalse();
+        controllerCopyWorks = true;
+        assertThat(isReadyAfter(Duration.ZERO)).isTrue();
+    }
+
+    @Test
     void itIsNotReadyWhileItsViewIsTooOldToLetAnybodyIn() {
         lackedDays = DayRuns.NONE;
         setAge(Duration.ofSeconds(59));
@@ -84,7 +94,21 @@ class ReadinessTest extends StagedViews implements Clock {
 
     private NodeReport report() {
         CounterCopy copy = new CounterCopy(
-                0, 1, 1, List.of(), List.of(), List.of(), 0, true, lackedDays, DayRuns.NONE, false, false, false, null);
+                0,
+                1,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                true,
+                lackedDays,
+                DayRuns.NONE,
+                false,
+                false,
+                false,
+                false,
+                null);
         return new NodeReport(
                 "n1",
                 "",

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One member stops answering while another is down, which then returns with an old image of its disk. */
 @Lengthy
@@ -71,17 +72,54 @@ class FaultDuringRestartTest {
     }
 
     @Test
-    @KnownBug(ids = "H37", shownBy = LED)
     void theyDoSoIfTheNodeWithTheFailingDiskRestartsToo() throws IOException {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();
-            group.stop("a", "b");
-            Files.createDirectories(draftOf(group, "b").resolve("obstacle"));
+            group.stop("b");
+            group.write(1, SMALL);
+            group.stop("a");
+            Path draft = draftOf(group, "b");
+            Files.createDirectories(draft.resolve("obstacle"));
 
             group.start("b");
             group.start("a");
 
             assertLed(group);
+            group.write(3, SMALL);
+            Directories.deleteTree(draft);
+            group.assertNothingLost();
+        }
+    }
+
+    @ParameterizedTest(name = "its log is gone too: {0}")
+    @ValueSource(booleans = {false, true})
+    void anOldDiskWaitsForWhatOnlyThatNodeHolds(boolean logIsGone) throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.assertNothingLost();
+            group.network.isolate("c");
+            group.write(3, SMALL);
+            group.stop("a", "b");
+            group.rollBack("a");
+            Path draft = draftOf(group, "b");
+            Files.createDirectories(draft.resolve("obstacle"));
+            Path segment = group.files("b", "log_inprogress.*").getFirst();
+            Path hidden = logIsGone ? root.resolve("hidden") : segment;
+            Files.move(segment, hidden);
+            group.await("c to give up leading", () -> group.currentLeader().isEmpty());
+            group.network.heal();
+
+            group.start("b");
+            group.start("a");
+
+            assertThat(Eventually.holdsWithin(TestGroup.TUNING.longSilence(), () -> group.isOpen("a")))
+                    .isFalse();
+            Files.move(hidden, segment);
+            Directories.deleteTree(draft);
+            group.assertNothingLost();
         }
     }
 

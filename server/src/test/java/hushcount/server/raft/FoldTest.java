@@ -8,10 +8,8 @@ import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,21 +78,82 @@ class FoldTest {
         assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
     }
 
-    /** The restart gate asks through the third in this case. */
     @Test
-    @KnownBug(ids = "H79", shownBy = "a leader beside one cut link")
     void foldsThatRestartBesideOneCutLinkGoOn() {
         fold(leader, follower, laggard);
         group.stopAll();
         Set<String> apart = Set.of(leader, laggard);
-        group.network.cut((from, to) -> !from.equals(to) && apart.contains(from) && apart.contains(to));
+        group.network.cut((from, to) -> apart.contains(from) && apart.contains(to));
+        group.startAll().write(1, SMALL);
+        group.network.heal();
+        group.assertNothingLost();
+    }
+
+    @Test
+    void twoThatKeptRunningPassOverANewerFoldThatCannotCall() {
+        fold(leader, follower, laggard);
+        goOnWhileMute(leader);
+        assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+    }
+
+    @Test
+    void restartedFoldsPassOverAnEqualOneThatCannotCall() {
+        foldAtOnePlace();
+        group.stopAll();
+        group.startAll();
+        goOnWhileMute("a");
+    }
+
+    /** Its first voter can never copy it. */
+    @Test
+    void anElectedFoldTakesInALateVoter() {
+        foldAtOnePlace();
+        group.stop("c");
+        group.network.dropCallsFrom("a");
+        group.network.cut((_, _) -> false);
+        group.awaitProblem("b", "waiting for the others to copy");
+        group.start("c");
+        goOnWhileMute("a");
+    }
+
+    @Test
+    @KnownBug(ids = "H79", shownBy = "a leader beside a fold that nobody can call")
+    void foldsThatRestartGoOnBesideOneThatNobodyCanCall() {
+        fold(leader, follower, laggard);
+        group.stopAll();
+        group.network.heal();
+        group.network.dropCalls((_, to) -> to.equals(laggard));
         group.startAll();
 
         assertThat(Eventually.holdsWithin(
-                        TestGroup.TUNING.electionTimeout().multipliedBy(60),
+                        TestGroup.TUNING.longMending(),
                         () -> group.currentLeader().isPresent()))
-                .as("a leader beside one cut link")
+                .as("a leader beside a fold that nobody can call")
                 .isTrue();
+    }
+
+    @Test
+    void aFoldHelpsToReplaceACopyThatCannotReadItsLog() throws IOException {
+        fold(leader);
+        restartWithUnreadableLog(follower);
+        group.start(leader);
+        group.start(laggard);
+        group.assertNothingLost();
+    }
+
+    @Test
+    void aCopyThatCannotReadItsLogIsKeptWhileAFoldAloneAnswers() throws IOException {
+        fold(laggard);
+        FailedReads reads = restartWithUnreadableLog(follower);
+        group.start(laggard);
+        group.awaitProblem(laggard, FOLDED);
+        group.stop(follower);
+        group.start(follower);
+        group.awaitProblem(follower, "it keeps its files");
+
+        reads.end();
+        group.declareDead(leader);
+        group.assertNothingLost();
     }
 
     @Test
@@ -168,55 +227,41 @@ class FoldTest {
         group.assertNothingLost();
     }
 
-    /** Faults strike while the folds elect. One disk at a time forgets. It takes the settings of {@link SoakTest}. */
-    @Test
-    void losesNothingUnderRandomFaults() throws Exception {
-        var random = new Random(Long.getLong("soak.seed", 1));
-        try (var writers = new Writers(group)) {
-            writers.start();
-            for (int round = Integer.getInteger("soak.rounds", 25) / 5; round > 0; round--) {
-                String forgetful = pick(random);
-                group.network.cut((_, _) -> true);
-                fold(pick(random), pick(random), pick(random));
-                for (int step = 0; step < 6; step++) {
-                    strike(pick(random), forgetful, random);
-                    Thread.sleep(random.nextInt(500));
-                }
-                group.network.heal();
-                group.write(1, SMALL);
-                group.members().forEach(group::awaitOpen);
-            }
-            writers.stop();
-        }
+    private void goOnWhileMute(String node) {
+        group.network.dropCallsFrom(node);
+        group.network.cut((_, _) -> false);
+        group.write(1, SMALL);
+        group.network.heal();
         group.assertNothingLost();
     }
 
-    private void strike(String node, String forgetful, Random random) throws IOException {
+    /** The others stay stopped. */
+    private FailedReads restartWithUnreadableLog(String node) throws IOException {
+        group.stopAll();
         group.network.heal();
-        switch (random.nextInt(7)) {
-            case 0 -> group.network.isolate(node);
-            case 1 -> group.network.cut((from, _) -> from.equals(node));
-            case 2 -> group.node(node).machine().overdue = true;
-            case 3 -> {
-                group.stop(node);
-                group.backUp(node);
-                group.start(node);
-            }
-            case 4 -> {
-                group.stop(forgetful);
-                if (Files.exists(group.disk(forgetful + "-old"))) {
-                    group.rollBack(forgetful);
-                } else {
-                    group.wipe(forgetful);
-                }
-                group.start(forgetful);
-            }
-            default -> {}
+        var reads = new FailedReads(root);
+        for (Path segment : group.files(node, "log_.*")) {
+            reads.strike(segment);
         }
+        group.start(node);
+        return reads;
     }
 
-    private String pick(Random random) {
-        return group.members().get(random.nextInt(group.members().size()));
+    /** The names then rank the folds. */
+    private void foldAtOnePlace() {
+        group.await("equal logs", () -> {
+            group.network.heal();
+            group.assertNothingLost();
+            group.network.cut((_, _) -> true);
+            group.await("no leader", () -> group.currentLeader().isEmpty());
+            return group.members().stream()
+                            .map(node -> group.status(node).lastIndex())
+                            .distinct()
+                            .count()
+                    == 1;
+        });
+        group.members().forEach(node -> group.node(node).machine().overdue = true);
+        group.members().forEach(node -> group.awaitProblem(node, FOLDED));
     }
 
     private void fold(String... nodes) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that lists the number at the start of each entry, and answers with its place in the list. */
@@ -26,6 +27,9 @@ final class NumberList implements ReplicatedMachine {
     volatile boolean overdue;
 
     volatile boolean failsFolds;
+
+    /** Is told each place and number that an apply or a restore puts to use. A fold uses none. */
+    volatile BiConsumer<Integer, Long> onUse = (_, _) -> {};
 
     volatile @Nullable Thread restoring;
     volatile Remainder beforeWriting = Remainder.NONE;
@@ -56,7 +60,7 @@ final class NumberList implements ReplicatedMachine {
         if (failsReads) {
             throw new IOException("Input/output error");
         }
-        numbers.add(ByteBuffer.wrap(entry).getLong());
+        use(ByteBuffer.wrap(entry).getLong());
         if (failNextApply.getAndSet(false)) {
             throw new IOException("No space left on device");
         }
@@ -87,7 +91,7 @@ final class NumberList implements ReplicatedMachine {
         }
         synchronized (this) {
             reset();
-            numbers.addAll(restored);
+            restored.forEach(this::use);
         }
     }
 
@@ -119,5 +123,10 @@ final class NumberList implements ReplicatedMachine {
     @Override
     public synchronized void reset() {
         numbers.clear();
+    }
+
+    private void use(long number) {
+        onUse.accept(numbers.size(), number);
+        numbers.add(number);
     }
 }

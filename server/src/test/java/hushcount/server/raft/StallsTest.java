@@ -5,7 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class StallsTest implements Clock {
@@ -55,14 +57,74 @@ class StallsTest implements Clock {
     }
 
     @Test
+    void norDoThoseInWhichTheConnectionBreaks() {
+        for (int i = 0; i < 3; i++) {
+            var early = callTo("a");
+            nanos += ofSeconds(4).toNanos();
+            early.completeExceptionally(new IOException("the peer has gone silent"));
+            answerAfter(ofSeconds(3), callTo("a"), callTo("a"));
+        }
+        assertThat(stalls.allowance()).isZero();
+
+        assertStallsOfCount("a");
+    }
+
+    @Test
+    void norDoThoseOfALeaderThatIsCalledOnlyOnceItIsMissed() {
+        for (int i = 0; i < 3; i++) {
+            stalls.told("a", Duration.ZERO);
+            nanos += ofMillis(1500).toNanos();
+            answerAfter(ofMillis(3500), callTo("a"), callTo("a"));
+        }
+        assertThat(stalls.allowance()).isZero();
+
+        assertStallsOfCount("a");
+    }
+
+    @Test
+    void aDeadMemberHidesNoStallsOfAnother() {
+        callTo("a").completeExceptionally(new IOException("refused"));
+        assertStallsOfCount("b");
+    }
+
+    @Test
+    void aLeadersShortStallsCount() {
+        for (int i = 0; i < 2; i++) {
+            stalls.told("a", Duration.ZERO);
+            nanos += ofSeconds(1).toNanos();
+            answerAfter(ofSeconds(1), callTo("a"));
+        }
+        assertThat(stalls.allowance()).isEqualTo(ofSeconds(2));
+    }
+
+    @Test
     void whatALeaderToldIsHeededForAWhileButNotPassedOn() {
-        stalls.told(ofSeconds(2));
-        stalls.told(Duration.ZERO);
+        stalls.told("a", ofSeconds(2));
+        stalls.told("a", Duration.ZERO);
         assertThat(stalls.allowance()).isEqualTo(ofSeconds(2));
         assertThat(stalls.measured()).isZero();
 
         nanos += TUNING.stallMemory().toNanos();
         assertThat(stalls.allowance()).isZero();
+    }
+
+    private void assertStallsOfCount(String node) {
+        answerAfter(ofSeconds(1), callTo(node));
+        answerAfter(ofSeconds(1), callTo(node));
+        assertThat(stalls.allowance()).isEqualTo(ofSeconds(2));
+    }
+
+    private CompletableFuture<?> callTo(String node) {
+        var answer = new CompletableFuture<>();
+        stalls.time(node, answer);
+        return answer;
+    }
+
+    private void answerAfter(Duration time, CompletableFuture<?>... calls) {
+        nanos += time.toNanos();
+        for (var call : calls) {
+            call.complete(null);
+        }
     }
 
     private void stallFor(Duration time) {

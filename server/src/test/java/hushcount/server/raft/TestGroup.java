@@ -335,11 +335,15 @@ final class TestGroup implements AutoCloseable {
                 (place, number) -> assertThat(agreed.get().get(place)).isEqualTo(number));
     }
 
-    /** Watches for several election time-outs. */
     void assertNoLeader() throws InterruptedException {
+        watch(() -> assertThat(currentLeader()).isEmpty());
+    }
+
+    /** Repeats a check for several election time-outs. */
+    void watch(Runnable check) throws InterruptedException {
         long end = env.nanoTime() + TUNING.electionTimeout().multipliedBy(6).toNanos();
         while (env.nanoTime() < end) {
-            assertThat(currentLeader()).isEmpty();
+            check.run();
             env.sleep(POLL);
         }
     }

@@ -7,6 +7,7 @@ import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,6 +19,7 @@ public final class MemoryNetwork {
     private volatile BiPredicate<String, String> cut = (_, _) -> false;
     private final Environment env;
     private volatile BiPredicate<Peers.Lane, String> dropped = (_, _) -> false;
+    private volatile Set<String> mute = Set.of();
 
     public MemoryNetwork() {
         this(Environment.SYSTEM);
@@ -56,7 +58,13 @@ public final class MemoryNetwork {
         dropped = laneTo;
     }
 
+    /** These nodes' own calls are lost, while they still answer. */
+    public void dropCallsFrom(String... ids) {
+        mute = Set.of(ids);
+    }
+
     public void heal() {
+        dropCallsFrom();
         dropCalls((_, _) -> false);
         cut((_, _) -> false);
     }
@@ -83,7 +91,7 @@ public final class MemoryNetwork {
                 return CompletableFuture.failedFuture(new RpcException(RpcException.Kind.UNREACHABLE, to + " is down"));
             }
             var answer = new CompletableFuture<byte[]>();
-            if (!dropped.test(lane, to) && reaches(target)) {
+            if (!dropped.test(lane, to) && !mute.contains(id) && reaches(target)) {
                 Executor inOrder = lanes.computeIfAbsent(lane + to, _ -> env.pool("lane", Urgency.BULK, 1));
                 var _ = CompletableFuture.completedFuture(request)
                         .thenComposeAsync(handler::handle, inOrder)

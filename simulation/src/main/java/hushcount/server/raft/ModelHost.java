@@ -87,6 +87,11 @@ public final class ModelHost implements RaftHost {
     }
 
     @Override
+    public boolean isSeeded(long groupId) throws IOException {
+        return StoredReplica.isSeeded(files(groupId));
+    }
+
+    @Override
     public void expectNew(long groupId) throws IOException {
         if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {
             files(groupId).markUnborn();

@@ -34,6 +34,8 @@ public final class Disk {
         /** No sync returns. */
         HANGS,
         FAILS_WRITES,
+        /** As on Linux, a file's sync fails once and drops what it had to write. That can be read until the power goes. */
+        DROPS_WRITES,
         /** Names, and what is mapped already, can still be read. */
         FAILS_READS
     }
@@ -183,8 +185,11 @@ public final class Disk {
         if (inode instanceof FileContent file) {
             long through = file.changes();
             await(caller, file.unsyncedBytes());
+            if (condition == Condition.DROPS_WRITES && file.dropUnsyncedGrowth()) {
+                throw new IOException("Input/output error");
+            }
             file.syncThrough(through);
-            if (through == file.changes()) {
+            if (through == file.changes() && !file.hasDroppedBytes()) {
                 dirty.remove(file);
             }
         } else {

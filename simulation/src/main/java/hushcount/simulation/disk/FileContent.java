@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,9 @@ final class FileContent implements Inode {
 
     /** Copies in native memory that follow every write, as mappings do. */
     private final List<MemorySegment> mappings = new ArrayList<>();
+
+    /** The bytes that only the cache has, and that no sync will write unless they are written again. */
+    private final BitSet dropped = new BitSet();
 
     private byte[] bytes = new byte[0];
     private int size;
@@ -65,6 +69,7 @@ final class FileContent implements Inode {
         unsyncedBytes += source.remaining();
         resize(Math.max(size, end));
         source.get(bytes, position, source.remaining());
+        dropped.clear(position, end);
         mirror(position, end);
     }
 
@@ -82,6 +87,18 @@ final class FileContent implements Inode {
         unsyncedBytes = 0;
     }
 
+    /** Returns whether there was any. */
+    boolean dropUnsyncedGrowth() {
+        int from = unsynced.stream().mapToInt(Undo::size).reduce(size, Math::min);
+        dropped.set(from, size);
+        syncThrough(changes);
+        return from < size;
+    }
+
+    boolean hasDroppedBytes() {
+        return !dropped.isEmpty();
+    }
+
     /** Loses the last few changes that were not synced, or all, and may keep a first part of one that grew the file. */
     void losePower(RandomGenerator random) {
         int kept = random.nextBoolean() ? 0 : random.nextInt(unsynced.size() + 1);
@@ -94,6 +111,8 @@ final class FileContent implements Inode {
             }
         }
         unsynced.clear();
+        dropped.get(0, size).stream().forEach(position -> bytes[position] = 0);
+        dropped.clear();
     }
 
     void flipBit(RandomGenerator random) {

@@ -37,6 +37,9 @@ class ModelContractTest {
     class RestartGate extends GateTest {}
 
     @Nested
+    class UnreachableFloor extends UnreachableFloorTest {}
+
+    @Nested
     class Shrink extends ShrinkTest {}
 
     @Nested

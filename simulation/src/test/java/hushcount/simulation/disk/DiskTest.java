@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.server.store.Directories;
-import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Scheduler;
-import hushcount.simulation.machine.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,9 +66,7 @@ class DiskTest {
     private static Set<String> afterPowerLoss(Writes writes) {
         Set<String> found = new HashSet<>();
         for (int seed = 0; seed < SEEDS; seed++) {
-            Scheduler scheduler = new Scheduler(seed, Instant.EPOCH);
-            Disk disk = new Disk(scheduler);
-            found.add(scheduler.run(new SimulatedProcess(scheduler, new Machine("machine", 1, 1)), () -> {
+            found.add(OnDisk.run(seed, disk -> {
                 writes.to(disk.mount());
                 disk.losePower();
                 return Files.readString(disk.mount().resolve("file"));

@@ -20,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
@@ -96,7 +96,7 @@ public final class Backups {
     }
 
     /**
-     * Returns once one holder that stays with the shard has the archive on its disk. The others repair themselves from that one.
+     * Returns once two holders that stay with the shard have the archive on their disks. The third repairs itself from those.
      *
      * @throws DamageException if the bytes are not what was published of that shard and day
      */
@@ -109,15 +109,26 @@ public final class Backups {
         }
     }
 
-    /** Whether a holder that stays with the shard has an archive that reaches a publication, which the view need not know. */
+    /** Whether two holders that stay with the shard have an archive that reaches a publication, which the view need not know. */
     public boolean reaches(View view, int shard, Publication closing) {
+        List<String> staying = staying(view, shard);
+        AtomicInteger awaited = new AtomicInteger(enoughOf(staying));
         CompletableFuture<Boolean> found = new CompletableFuture<>();
-        CompletableFuture<?>[] asked = staying(view, shard).stream()
+        CompletableFuture<?>[] asked = staying.stream()
                 .map(holder -> DayOrigins.ask(peers, holder, shard, closing, FOR_HEADERS)
-                        .thenRun(() -> found.complete(true)))
+                        .thenRun(() -> {
+                            if (awaited.decrementAndGet() == 0) {
+                                found.complete(true);
+                            }
+                        }))
                 .toArray(CompletableFuture[]::new);
         var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> found.complete(false));
         return found.join();
+    }
+
+    /** As for a release, one node's death must cost nothing, and one node's silence must stop nothing. */
+    private static int enoughOf(List<String> holders) {
+        return Math.min(2, holders.size());
     }
 
     private void offer(View view, int day, int shard, Source archive) throws IOException {
@@ -138,9 +149,11 @@ public final class Backups {
             // A copy that is leaving may be dropped on a report from before it had the archive.
             Set<String> served = new HashSet<>();
             for (List<String> staying = staying(view, shard);
-                    Collections.disjoint(served, staying);
+                    staying.stream().filter(served::contains).count() < enoughOf(staying);
                     staying = staying(view, shard)) {
-                peerFiles.withAnyHolder(staying, shard, node -> {
+                List<String> unserved =
+                        staying.stream().filter(node -> !served.contains(node)).toList();
+                peerFiles.withAnyHolder(unserved, shard, node -> {
                     try {
                         peers.call(Peers.Lane.FILES, node, PeerMethod.RESTORE_COUNTS, request, patience)
                                 .join();

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A controller that was rolled back may have forgotten a move, and lists nodes that have since deleted the shard. The node
- * to which it moved gives them its closed days back. For one thread.
+ * to which it moved gives them its closed days back. So it does with a day that was given up, which no move waits for. For one
+ * thread.
  */
 public final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -35,13 +36,23 @@ public final class Handover {
         this.backups = backups;
     }
 
-    /** The retained days in a shard's folder that were published before the latest rollback. */
+    /** The retained days in a shard's folder that were given up, or published before the latest rollback. */
     public static List<Integer> daysInDoubt(View view, int shard, ShardDirectory folder) {
+        return heldDays(view, shard, folder, Minutes.day(view.progress().lostThroughMinute()));
+    }
+
+    /** Those of them that were given up. */
+    public static List<Integer> givenUpDays(View view, int shard, ShardDirectory folder) {
+        return heldDays(view, shard, folder, Integer.MIN_VALUE);
+    }
+
+    private static List<Integer> heldDays(View view, int shard, ShardDirectory folder, int allThroughDay) {
         return view.schedule().days().stream()
                 .filter(day -> day.closing() != null && shard < day.counterShards())
+                .filter(day ->
+                        day.number() <= allThroughDay || day.givenUpShards().contains(shard))
                 .map(Day::number)
-                .filter(day -> day >= view.schedule().firstRetainedDay()
-                        && day <= Minutes.day(view.progress().lostThroughMinute()))
+                .filter(day -> day >= view.schedule().firstRetainedDay())
                 .filter(day -> Files.exists(folder.archive(day)) || Files.exists(folder.log(day)))
                 .toList();
     }

@@ -191,6 +191,10 @@ public final class ShardCopy {
                 current,
                 DayRuns.of(store.lackedDays(view)),
                 DayRuns.of(store.foundDays(view)),
+                view.schedule().days().stream()
+                        .filter(day -> day.givenUpShards().contains(store.shard()))
+                        .anyMatch(day ->
+                                day.number() >= view.schedule().firstRetainedDay() && !missing.contains(day.number())),
                 missing.stream().anyMatch(store::isDamaged),
                 store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
                         .anyMatch(day -> view.newestOf(day).isEmpty()),

@@ -2,6 +2,7 @@ package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
 import hushcount.server.store.Directories;
+import hushcount.server.store.FileChannels;
 import hushcount.server.view.Schedule;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,9 +25,10 @@ public record ShardDirectory(Path root) {
         return root.resolve(Minutes.formatDay(day) + ".aside");
     }
 
-    /** Of two logs that could not be used, the longer stays. */
+    /** Of two logs that could not be used, the longer stays. A kill while one is being mapped leaves it padded. */
     void setLogAside(int day) throws IOException {
-        if (Files.notExists(logSetAside(day)) || Files.size(logSetAside(day)) < Files.size(log(day))) {
+        if (Files.notExists(logSetAside(day))
+                || FileChannels.unpaddedSize(logSetAside(day)) < FileChannels.unpaddedSize(log(day))) {
             Directories.move(log(day), logSetAside(day));
         }
     }

@@ -15,6 +15,7 @@ import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
+import hushcount.server.store.UnreadableFileException;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
@@ -328,18 +329,24 @@ public final class ShardStore implements AutoCloseable {
         try {
             log.recover();
             DayContents contents = log.contents();
+            if (contents != null && unusedLogs.spareUnreadEnd(requireOwn(contents, day), view)) {
+                log.close();
+                log = new DayLog(directory.log(day));
+                log.recover();
+                contents = log.contents();
+            }
             if (contents == null) {
                 return Optional.empty();
             }
-            Identity identity = contents.commit().identity();
-            identity.require(shard, day);
-            loaded = planOf(view, identity)
-                    .map(plan -> new LiveDay(restore(contents, plan), log))
-                    .orElse(null);
+            Optional<Plan> plan = planOf(view, contents.commit().identity());
+            loaded = plan.isPresent() ? new LiveDay(restore(contents, plan.get()), log) : null;
+            if (loaded != null) {
+                unusedLogs.deleteIfReplaced(loaded, view);
+            }
             return Optional.of(contents.commit());
         } catch (NoSuchFileException nothingSaved) {
             return Optional.empty();
-        } catch (DamageException | InternalError e) {
+        } catch (DamageException | UnreadableFileException | InternalError e) {
             LOG.warn("{} cannot be used: {}", directory.log(day), e.toString());
             return Optional.empty();
         } finally {

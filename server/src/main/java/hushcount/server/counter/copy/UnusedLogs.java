@@ -1,6 +1,9 @@
 package hushcount.server.counter.copy;
 
 import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileChannels;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +14,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 
 /**
- * A shard's logs that could not be read when they were wanted. The fault may pass, and may have struck every copy, so such
+ * A shard's logs that could not be read to their end when they were wanted. The fault may pass, and may have struck every copy, so such
  * a log stays until its day has been saved again. Its {@link ShardStore} guards it.
  */
 final class UnusedLogs {
@@ -27,13 +30,48 @@ final class UnusedLogs {
     void save(LiveDay day, View view) throws IOException {
         int number = day.identity().day();
         if (day.saved() == null && day.hasUnsavedRelease(view) && mayHoldLog(number)) {
-            directory.setLogAside(number);
-            setAside.add(number);
+            setAside(number);
         }
         day.save(view);
+        deleteIfReplaced(day, view);
+    }
+
+    /** Deletes the log that was set aside once the day's own holds all that is published. */
+    void deleteIfReplaced(LiveDay day, View view) throws IOException {
+        int number = day.identity().day();
         if (setAside.contains(number) && day.compare(view) == Match.SAME && !day.hasUnsavedRelease(view)) {
             Files.deleteIfExists(directory.logSetAside(number));
             setAside.remove(number);
+        }
+    }
+
+    /**
+     * The next checkpoint cuts off whatever follows the part of a log that could be read. If that may be published minutes,
+     * this sets the log aside, and puts a copy of the part in its place. The file itself must stay, since a copy of the rest
+     * would be misread too.
+     *
+     * @return whether it did
+     */
+    boolean spareUnreadEnd(DayContents read, View view) throws IOException {
+        int day = read.commit().identity().day();
+        long bytes = read.file().byteSize();
+        boolean lacksRelease = view.newestOf(day)
+                .filter(published -> published.proof().minute() > read.commit().lastSinceEpoch())
+                .isPresent();
+        if (!lacksRelease || Files.size(directory.log(day)) == bytes) {
+            return false;
+        }
+        if (Files.getFileStore(directory.root()).getUsableSpace() < 2 * bytes) {
+            throw new IOException("its disk has no room to set " + directory.log(day) + " aside");
+        }
+        Path draft = directory.scratch("part");
+        try {
+            FileChannels.copyPart(directory.log(day), draft, 0, bytes);
+            setAside(day);
+            Directories.move(draft, directory.log(day));
+            return true;
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 
@@ -53,6 +91,11 @@ final class UnusedLogs {
         return files.stream()
                 .filter(file -> reachesPast(file, store, view, day, pastMinute))
                 .findFirst();
+    }
+
+    private void setAside(int day) throws IOException {
+        directory.setLogAside(day);
+        setAside.add(day);
     }
 
     /** True too if the disk does not say. */

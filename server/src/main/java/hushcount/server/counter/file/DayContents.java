@@ -48,7 +48,7 @@ public record DayContents(MemorySegment file, List<Section> sections, Commit com
         Section end = added.getLast();
         Commit last = Commit.read(end);
         return new DayContents(
-                file.asSlice(0, offsetIn(file, end) + end.content().byteSize()),
+                file.asSlice(0, endIn(file, end)),
                 List.copyOf(sections),
                 new Commit(last.identity(), last.last(), last.keyCount(), List.copyOf(stamps), last.position()));
     }
@@ -74,8 +74,14 @@ public record DayContents(MemorySegment file, List<Section> sections, Commit com
         }
     }
 
-    private static long offsetIn(MemorySegment file, Section section) {
-        return section.content().address() - file.address();
+    long lastCheckpointStart() {
+        List<Section> earlier = SectionHeader.walk(file.asSlice(0, file.byteSize() - 1), 0);
+        dropAfterLastCommit(earlier);
+        return earlier.isEmpty() ? 0 : endIn(file, earlier.getLast());
+    }
+
+    private static long endIn(MemorySegment file, Section section) {
+        return section.content().address() - file.address() + section.content().byteSize();
     }
 
     private static void dropAfterLastCommit(List<Section> sections) {

@@ -8,6 +8,7 @@ import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskReads;
+import hushcount.server.store.FileChannels;
 import hushcount.server.store.MappedFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -50,14 +51,22 @@ public final class DayLog implements AutoCloseable {
         this.path = path;
     }
 
-    /** Reads the file as far as its last whole checkpoint. */
+    /** Reads the file as far as its last whole checkpoint, and makes sure that the disk has it. */
     public void recover() throws IOException {
         requireReadableEnd(Files.size(path));
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             // A killed process may have written a checkpoint that it never synced.
             channel.force(false);
             Directories.syncParentOf(path);
-            contents = DayContents.scan(map(channel), true).orElse(null);
+            DayContents found = DayContents.scan(map(channel), true).orElse(null);
+            // Its sync may have failed, unless another checkpoint was begun after it.
+            if (found != null && FileChannels.unpaddedSize(path) <= found.file().byteSize()) {
+                FileChannels.writeAgain(
+                        path, found.lastCheckpointStart(), found.file().byteSize());
+                // The cache may have let a page go in between.
+                found = DayContents.scan(found.file(), true).orElse(null);
+            }
+            contents = found;
         }
     }
 

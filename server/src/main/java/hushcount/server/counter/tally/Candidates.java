@@ -149,6 +149,9 @@ final class Candidates {
 
     private void test(long record, long count, int minute, Visitor listed, Visitor toSave) {
         int ordinal = ordinal(record);
+        if (bar(record) <= PASSED) {
+            entries.requireUpToDate(ordinal);
+        }
         if (count >= bar(record)) {
             byte[] key = key(record);
             if (plan.publisher(salts).firstListed(key, 0, key.length, minute, minute, count) == minute) {
@@ -172,6 +175,7 @@ final class Candidates {
         int last = allBarsEnd ? renewedFor : Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record));
         long bar = plan.publisher(salts).listingBar(key, 0, key.length, renewedFor, last);
         boolean passed = entries.count(entries.at(ordinal(record))) >= bar;
+        entries.requireUpToDate(ordinal(record));
         ALL.set(JAVA_INT_UNALIGNED, record + BAR, passed ? PASSED : Math.clamp(bar, 0, Integer.MAX_VALUE));
     }
 

@@ -23,11 +23,13 @@ final class Entries {
     static final long LARGE = 0xffff_ffffL;
     private static final long MIXER = 0x9e37_79b9_7f4a_7c15L;
 
+    private final Pages.Lease pages;
     private final Records records;
     private final CountSums sums = new CountSums();
     private final Map<Long, Long> largeCounts = new HashMap<>();
 
     Entries(Pages.Lease pages) {
+        this.pages = pages;
         records = new Records(pages::pageable);
     }
 
@@ -131,6 +133,13 @@ final class Entries {
     /** Throws if this entry's page of the disk is out of date. Returns the first ordinal of the next one. */
     int verifyPageOf(int ordinal) {
         return sums.verifyPageOf(ordinal, size(), each -> count(at(each)));
+    }
+
+    /** For a count that was just read to decide a listing. A minute's run checks only those that the minute changed. */
+    void requireUpToDate(int ordinal) {
+        if (pages.hasFilePages()) {
+            verifyPageOf(ordinal);
+        }
     }
 
     /** The {@link KeyId}s of a range of ordinals. */

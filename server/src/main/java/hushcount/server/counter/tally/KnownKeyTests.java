@@ -55,6 +55,7 @@ final class KnownKeyTests {
             System.arraycopy(ordinals, first, batch.ordinals, 0, batch.size);
             table.entries().counts(batch, counts);
             for (int i = 0; i < batch.size; i++) {
+                table.entries().requireUpToDate(ordinals[first + i]);
                 if (counts[i] >= bars[first + i]) {
                     passed.key(ordinals[first + i], keys.get(first + i).bytes());
                 }

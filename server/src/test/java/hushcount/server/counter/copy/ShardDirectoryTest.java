@@ -40,7 +40,7 @@ class ShardDirectoryTest {
         ShardDirectory shard = new ShardDirectory(Files.createDirectory(root.resolve("0")));
         Files.createFile(shard.archive(12));
         DayPlan plan = new DayPlan(12, Calibration.of(Settings.DEFAULT.privacy()), new DaySecret("0".repeat(64)));
-        Day day = new Day(plan, Duration.ZERO, Duration.ZERO, 0, 1, 0, false, null, List.of());
+        Day day = new Day(plan, Duration.ZERO, Duration.ZERO, 0, 1, 0, 0, false, null, List.of());
         Schedule closed =
                 lacking(12, 0).withDays(0, List.of(day.closedWith(new Publication(Minutes.lastOf(12), List.of(0L)))));
 
@@ -50,6 +50,20 @@ class ShardDirectoryTest {
 
         shard.deleteAfterMove(closed);
         assertThat(shard.root()).doesNotExist();
+    }
+
+    @Test
+    void aShortLogThatAKillLeftPaddedDoesNotReplaceTheOneSetAside(@TempDir Path root) throws IOException {
+        ShardDirectory shard = new ShardDirectory(root);
+        Files.writeString(shard.logSetAside(12), "many checkpoints");
+        Files.writeString(shard.log(12), "one" + "\0".repeat(1 << 20));
+        shard.setLogAside(12);
+        assertThat(Files.size(shard.logSetAside(12))).isEqualTo("many checkpoints".length());
+
+        Files.writeString(shard.logSetAside(12), "one" + "\0".repeat(1 << 20));
+        Files.writeString(shard.log(12), "many checkpoints");
+        shard.setLogAside(12);
+        assertThat(Files.size(shard.logSetAside(12))).isEqualTo("many checkpoints".length());
     }
 
     private static Schedule lacking(int day, int firstRetainedDay) {

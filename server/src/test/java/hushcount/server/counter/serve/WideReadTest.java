@@ -160,6 +160,16 @@ class WideReadTest implements Peers {
         assertThat(List.copyOf(ranks)).hasSize(3).isSorted();
     }
 
+    /** Three equal lots of 2^31 have a chance below 1e-18. */
+    @Test
+    void requestsForOneMinuteDrawLots() {
+        for (int request = 0; request < 3; request++) {
+            inOneRound(reader.forRequest(1).top(topology, day, 0, KeyFilter.all(0), 3));
+        }
+
+        assertThat(ranks).hasSizeGreaterThan(1);
+    }
+
     @Test
     void aReadThatEveryCopyRefusesForOverloadSaysSo() {
         overloaded = true;

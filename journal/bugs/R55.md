@@ -1,0 +1,13 @@
+# R55: estimates' new landmarks made look-ups over very many regions four times slower
+
+**Found by** rerunning the finder's script of [S1](S1.md). The fixes of [A41](A41.md) and [A72](A72.md) brought it.
+
+**How it showed.** A look-up of 25,000 keys, each in a region of its own, with `since=28d`, took 77 s at 404420b2, 333 s at 61f53bf6 and over 400 s after A72.
+The node lived, and gave every event its verdict in time.
+
+**Cause.** From eight minutes on, a look-up derived the noise of their whole span. Tallies are now read at more minutes than that, spread over the day.
+
+**Fix.** Minutes that lie far apart are derived one by one, however many they are. Both ways give the same bits, and the choice depends on no count.
+The script then took 115 s, on a busy machine.
+
+**Test.** `LargeReadIT.soIsOneWhoseKeysEachNeedTalliesOfTheirOwn`, whose request timed out without the fix.
