@@ -20,6 +20,7 @@ class ArchitectureTest {
                     "http",
                     "ingest",
                     "read",
+                    "backup",
                     "control",
                     "counter",
                     "ledger",
@@ -55,6 +56,11 @@ class ArchitectureTest {
                     .resideInAPackage(LAYERS.get(layer - 1))
                     .check(PROGRAM);
         }
+    }
+
+    @Test
+    void theServersInnerPackagesHaveNoCycle() {
+        slices().matching("hushcount.server.(**)").should().beFreeOfCycles().check(PROGRAM);
     }
 
     @Test

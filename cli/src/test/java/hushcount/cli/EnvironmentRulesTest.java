@@ -20,7 +20,7 @@ class EnvironmentRulesTest {
                     "hushcount.server.counter.tally..")
             .or(
                     nameMatching(
-                            ".*\\.control\\.(Administration|Agreement|Calendar|NodeReports|Diagnosis|Planner|CounterPlanner|Mover|Placements)(\\$.*)?"));
+                            ".*\\.control\\.\\w+\\.(Administration|Agreement|Calendar|NodeReports|Diagnosis|Planner|CounterPlanner|Mover|Placements)(\\$.*)?"));
 
     private static final DescribedPredicate<JavaClass> SIMULATED = resideInAnyPackage(
                     "hushcount.server..", "hushcount.client..")

@@ -3,7 +3,7 @@ package hushcount.simulation;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
-import hushcount.server.control.DeadNodes;
+import hushcount.server.control.orders.DeadNodes;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;

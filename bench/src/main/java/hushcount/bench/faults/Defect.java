@@ -1,5 +1,7 @@
 package hushcount.bench.faults;
 
+import hushcount.bench.faults.machine.Firewall;
+import hushcount.bench.faults.machine.Volume;
 import hushcount.cli.local.LocalNode;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package hushcount.bench.faults;
 
+import hushcount.bench.faults.machine.Volume;
 import java.util.EnumSet;
 
 /** What can be done to a local cluster. No fault takes synced data from more than one node. */

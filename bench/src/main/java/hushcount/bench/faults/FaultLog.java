@@ -1,6 +1,6 @@
 package hushcount.bench.faults;
 
-import hushcount.bench.faults.History.Span;
+import hushcount.bench.faults.history.History.Span;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.nio.file.Files;

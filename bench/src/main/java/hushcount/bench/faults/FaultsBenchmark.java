@@ -2,10 +2,14 @@ package hushcount.bench.faults;
 
 import hushcount.bench.Figures;
 import hushcount.bench.faults.FaultOptions.Mode;
-import hushcount.bench.faults.Findings.Promise;
-import hushcount.bench.faults.History.Span;
-import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
+import hushcount.bench.faults.history.History.Span;
+import hushcount.bench.faults.judge.Findings;
+import hushcount.bench.faults.judge.Findings.Promise;
+import hushcount.bench.faults.judge.Judge;
+import hushcount.bench.faults.judge.Judge.Ruling;
+import hushcount.bench.faults.load.Nodes;
+import hushcount.bench.faults.machine.Disks;
 import hushcount.bench.fleet.BulkLoad;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;

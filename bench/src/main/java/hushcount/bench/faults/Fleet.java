@@ -1,5 +1,7 @@
 package hushcount.bench.faults;
 
+import hushcount.bench.faults.history.Answer;
+import hushcount.bench.faults.load.Nodes;
 import hushcount.cli.admin.AdminCommand;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;

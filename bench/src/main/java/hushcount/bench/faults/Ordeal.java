@@ -1,7 +1,9 @@
 package hushcount.bench.faults;
 
-import hushcount.bench.faults.History.Span;
-import hushcount.bench.faults.History.Status;
+import hushcount.bench.faults.history.History;
+import hushcount.bench.faults.history.History.Span;
+import hushcount.bench.faults.history.History.Status;
+import hushcount.bench.faults.load.Chores;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalNode;
 import hushcount.simulation.Advice;

@@ -1,6 +1,8 @@
 package hushcount.bench.faults;
 
-import hushcount.bench.faults.History.Span;
+import hushcount.bench.faults.history.History.Span;
+import hushcount.bench.faults.machine.Disks;
+import hushcount.bench.faults.machine.Volume;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalNode;
 import java.io.IOException;

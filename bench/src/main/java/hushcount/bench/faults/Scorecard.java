@@ -1,11 +1,14 @@
 package hushcount.bench.faults;
 
 import hushcount.bench.Figures;
-import hushcount.bench.faults.History.Exchange;
-import hushcount.bench.faults.History.Span;
-import hushcount.bench.faults.History.Status;
-import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
+import hushcount.bench.faults.history.History;
+import hushcount.bench.faults.history.History.Exchange;
+import hushcount.bench.faults.history.History.Span;
+import hushcount.bench.faults.history.History.Status;
+import hushcount.bench.faults.history.Rules;
+import hushcount.bench.faults.judge.Judge.Ruling;
+import hushcount.bench.faults.load.Senders;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;

@@ -1,6 +1,20 @@
 package hushcount.bench.faults;
 
-import hushcount.bench.faults.History.Rollback;
+import hushcount.bench.faults.history.Answer;
+import hushcount.bench.faults.history.History;
+import hushcount.bench.faults.history.History.Rollback;
+import hushcount.bench.faults.history.Keys;
+import hushcount.bench.faults.history.Rules;
+import hushcount.bench.faults.load.Backlog;
+import hushcount.bench.faults.load.Chores;
+import hushcount.bench.faults.load.Nodes;
+import hushcount.bench.faults.load.Readers;
+import hushcount.bench.faults.load.ReleaseFeed;
+import hushcount.bench.faults.load.Senders;
+import hushcount.bench.faults.load.Timekeeper;
+import hushcount.bench.faults.load.Topics;
+import hushcount.bench.faults.load.Watch;
+import hushcount.bench.faults.load.Workload;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.server.identity.Role;

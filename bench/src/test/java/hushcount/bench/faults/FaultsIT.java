@@ -2,6 +2,7 @@ package hushcount.bench.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.bench.faults.machine.Volume;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.Prerequisite;
 import java.io.IOException;

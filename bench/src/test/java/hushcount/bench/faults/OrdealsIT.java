@@ -3,6 +3,7 @@ package hushcount.bench.faults;
 import static hushcount.bench.faults.FaultsIT.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.bench.faults.machine.Volume;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.Prerequisite;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
-import hushcount.server.read.Counted;
+import hushcount.server.read.release.Counted;
 import java.util.List;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;

@@ -10,7 +10,7 @@ import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
-import hushcount.server.read.RowLayout;
+import hushcount.server.read.row.RowLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

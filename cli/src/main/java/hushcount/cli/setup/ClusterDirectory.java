@@ -3,7 +3,7 @@ package hushcount.cli.setup;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
-import hushcount.server.control.FoundingPermit;
+import hushcount.server.control.witness.FoundingPermit;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;

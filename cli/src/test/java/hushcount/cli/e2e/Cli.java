@@ -19,29 +19,29 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the launcher as a user would: from some other folder, in the plain C locale. */
-record Cli(Path launcher, Path workDir, Map<String, String> environment) {
+public record Cli(Path launcher, Path workDir, Map<String, String> environment) {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
-    static final Duration PATIENCE = Duration.ofMinutes(2);
+    public static final Duration PATIENCE = Duration.ofMinutes(2);
 
     /** A replayed day is 1,440 releases, each of which waits for the disk. */
     private static final Duration FOR_REPLAY = Duration.ofMinutes(10);
 
-    static Cli in(Path workDir) {
+    public static Cli in(Path workDir) {
         return new Cli(ROOT.resolve("bin/hushcount"), workDir, Map.of("LC_ALL", "C", "TZ", "Pacific/Chatham"));
     }
 
-    Cli with(String variable, String value) {
+    public Cli with(String variable, String value) {
         Map<String, String> more = new HashMap<>(environment);
         more.put(variable, value);
         return new Cli(launcher, workDir, more);
     }
 
     /** Runs to the end, with nothing on standard input. */
-    Run run(Object... arguments) {
+    public Run run(Object... arguments) {
         return start(arguments).finish();
     }
 
-    Run start(Object... arguments) {
+    public Run start(Object... arguments) {
         List<String> command = Stream.concat(Stream.of(launcher), Arrays.stream(arguments))
                 .map(Object::toString)
                 .toList();
@@ -60,27 +60,27 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
         }
     }
 
-    record Run(Process process, Path outFile, Path errFile, Duration patience) implements AutoCloseable {
-        String out() {
+    public record Run(Process process, Path outFile, Path errFile, Duration patience) implements AutoCloseable {
+        public String out() {
             return read(outFile);
         }
 
-        String err() {
+        public String err() {
             return read(errFile);
         }
 
-        void write(String input) throws IOException {
+        public void write(String input) throws IOException {
             process.getOutputStream().write(input.getBytes(UTF_8));
             process.getOutputStream().flush();
         }
 
         /** Waits for something that the running command should bring about. */
-        void await(BooleanSupplier condition) {
+        public void await(BooleanSupplier condition) {
             Eventually.holdsWithin(PATIENCE, () -> condition.getAsBoolean() || !process.isAlive());
             assertThat(condition.getAsBoolean()).as(this::transcript).isTrue();
         }
 
-        Run finish() {
+        public Run finish() {
             return finish(patience);
         }
 
@@ -98,26 +98,26 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
         }
 
         /** Checks the exit code and that no stack trace was shown, and returns standard output. */
-        String exits(int code) {
+        public String exits(int code) {
             assertThat(process.exitValue()).as(this::transcript).isEqualTo(code);
             assertThat(err()).doesNotContain("\tat ", "Exception");
             return out();
         }
 
-        String ok() {
+        public String ok() {
             return exits(0);
         }
 
-        JsonNode json() {
+        public JsonNode json() {
             return Json.MAPPER.readTree(ok());
         }
 
-        void isMisuse(String words) {
+        public void isMisuse(String words) {
             exits(2);
             assertThat(err()).contains(words);
         }
 
-        void failsWith(String... words) {
+        public void failsWith(String... words) {
             exits(1);
             assertThat(err()).contains(words);
         }

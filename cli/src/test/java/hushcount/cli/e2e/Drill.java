@@ -16,7 +16,7 @@ import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
-import hushcount.server.raft.LogsOnDisk;
+import hushcount.server.raft.log.LogsOnDisk;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -50,9 +50,9 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A test cluster under faults, with a record of what it acknowledged and what it published. */
-final class Drill implements AutoCloseable {
-    static final String EXACT = "privacy.epsilon = 1e7\ncaps.points = 60\ncaps.per_key = 3\n";
-    static final String NOISY = "privacy.epsilon = 20\ncaps.points = 9\ncaps.per_key = 3\n";
+public final class Drill implements AutoCloseable {
+    public static final String EXACT = "privacy.epsilon = 1e7\ncaps.points = 60\ncaps.per_key = 3\n";
+    public static final String NOISY = "privacy.epsilon = 20\ncaps.points = 9\ncaps.per_key = 3\n";
     /** Daylight saving and Arabic digits must change nothing. */
     private static final List<String> JVM = List.of(
             LocalCluster.QUICK_START,
@@ -66,8 +66,8 @@ final class Drill implements AutoCloseable {
             .mapToObj(track -> Map.of("track", "t" + track, "region", "US"))
             .toList();
 
-    final LocalCluster cluster;
-    final Tally tally = new Tally();
+    public final LocalCluster cluster;
+    public final Tally tally = new Tally();
     private final Cli cli;
     private final Path work;
     private final Map<String, LocalNode> nodes = new LinkedHashMap<>();
@@ -76,7 +76,7 @@ final class Drill implements AutoCloseable {
     private final Semaphore sendingTurn = new Semaphore(1, true);
     private volatile Instant now;
 
-    Drill(Path work, int size, String settings, Instant start, String... moreJavaOptions) throws IOException {
+    public Drill(Path work, int size, String settings, Instant start, String... moreJavaOptions) throws IOException {
         this.work = work;
         this.cli = Cli.in(work);
         this.now = start;
@@ -90,30 +90,30 @@ final class Drill implements AutoCloseable {
         cluster.nodes().forEach(node -> nodes.put(node.id(), node));
     }
 
-    Instant now() {
+    public Instant now() {
         return now;
     }
 
-    LocalNode node(String id) {
+    public LocalNode node(String id) {
         return nodes.get(id);
     }
 
-    List<LocalNode> running() {
+    public List<LocalNode> running() {
         return nodes.values().stream().filter(LocalNode::isAlive).toList();
     }
 
-    Api api(Role role) {
+    public Api api(Role role) {
         return cluster.api(running().getFirst(), role);
     }
 
     /** Runs a command against this cluster. */
-    Cli.Run run(Object... arguments) {
+    public Cli.Run run(Object... arguments) {
         return cli.run(Stream.concat(Arrays.stream(arguments), Stream.of("--dir", cluster.directory()))
                 .toArray());
     }
 
     /** Runs {@code admin add-node} or {@code admin replace NODE}, and starts the new node. */
-    LocalNode join(String... command) {
+    public LocalNode join(String... command) {
         run(Stream.of(List.of("admin"), List.of(command), List.of("127.0.0.1:" + unusedPort()))
                         .flatMap(List::stream)
                         .toArray())
@@ -122,7 +122,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** Adds the nodes with one command, and starts them. */
-    void addNodes(int count) {
+    public void addNodes(int count) {
         var hosts = IntStream.generate(this::unusedPort).distinct().limit(count).mapToObj(port -> "127.0.0.1:" + port);
         run("admin", "add-node", String.join(",", hosts.toList())).ok();
         IntStream.range(0, count).forEach(_ -> startNewcomer());
@@ -146,11 +146,11 @@ final class Drill implements AutoCloseable {
     }
 
     /** Kills every node, changes each one's disk, and starts them again. */
-    void restartAll(DiskChange change) throws IOException {
+    public void restartAll(DiskChange change) throws IOException {
         restart(running(), change);
     }
 
-    void restart(List<LocalNode> chosen, DiskChange change) throws IOException {
+    public void restart(List<LocalNode> chosen, DiskChange change) throws IOException {
         chosen.forEach(LocalNode::kill);
         for (LocalNode node : chosen) {
             change.apply(node);
@@ -158,21 +158,21 @@ final class Drill implements AutoCloseable {
         chosen.forEach(LocalNode::start);
     }
 
-    interface DiskChange {
+    public interface DiskChange {
         void apply(LocalNode node) throws IOException;
     }
 
     /** Copies the data of a node that is stopped or paused. */
-    void saveDisk(LocalNode node) throws IOException {
+    public void saveDisk(LocalNode node) throws IOException {
         copy(node.directory().data(), savedDisk(node));
     }
 
     /** Copies a stopped node's whole folder, witness included. */
-    void saveFolder(LocalNode node) throws IOException {
+    public void saveFolder(LocalNode node) throws IOException {
         copy(node.directory().root(), savedFolder(node));
     }
 
-    void putFolderBack(LocalNode node) throws IOException {
+    public void putFolderBack(LocalNode node) throws IOException {
         copy(savedFolder(node), node.directory().root());
     }
 
@@ -190,7 +190,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** Puts a part of the saved data, or with "" all of it, in the place of the present one. */
-    void rollBack(LocalNode node, String part) throws IOException {
+    public void rollBack(LocalNode node, String part) throws IOException {
         Directories.deleteTree(node.directory().data().resolve(part));
         Files.move(savedDisk(node).resolve(part), node.directory().data().resolve(part));
     }
@@ -200,7 +200,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** Plays of some hundred keys, by listeners who return often enough to be capped. */
-    List<Play> plays(int count) {
+    public List<Play> plays(int count) {
         return Stream.generate(() -> new Play(
                         Long.toHexString(random.nextLong()), "u" + skewed(5000), "t" + skewed(KEYS.size()), "US", now))
                 .limit(count)
@@ -212,7 +212,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** Returns the plays that were counted. */
-    List<Play> send(int count) {
+    public List<Play> send(int count) {
         List<Play> plays = plays(count);
         int undecided = tally.undecided();
         List<String> statuses = tally.post(api(Role.INGEST), plays);
@@ -227,7 +227,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** Keeps sending through the Java client until it is closed, and fails then if any event went without a verdict. */
-    AutoCloseable load() throws Exception {
+    public AutoCloseable load() throws Exception {
         HushcountClient client = cluster.client()
                 .urls(running().stream().map(LocalNode::url).toList())
                 .connect();
@@ -253,13 +253,13 @@ final class Drill implements AutoCloseable {
         };
     }
 
-    void setClock(Instant time) {
+    public void setClock(Instant time) {
         now = time;
         api(Role.OPERATOR).admin(new AdminRequest.SetClock(time));
     }
 
     /** One try, which does not wait for ledgers that cannot follow. */
-    void pushClock(Instant time) {
+    public void pushClock(Instant time) {
         now = time;
         Api operator = api(Role.OPERATOR);
         await("the clock", () -> {
@@ -274,7 +274,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** Moves the clock, and holds the newest release against the acknowledgements. */
-    void publishUntil(Instant time) {
+    public void publishUntil(Instant time) {
         setClock(time);
         Instant minute = time.minus(ofMinutes(1));
         await("the release of " + minute, () -> latest().equals(Optional.of(minute)));
@@ -296,14 +296,14 @@ final class Drill implements AutoCloseable {
     }
 
     /** Sends plays, and publishes their minute. Returns those that were counted. */
-    List<Play> playMinute() {
+    public List<Play> playMinute() {
         List<Play> counted = send(1500);
         publishUntil(now.plus(ofMinutes(1)));
         return counted;
     }
 
     /** A shard splits only as a minute ends, so on the test clock some changes need minutes to pass. */
-    Status playUntil(String what, Predicate<Status> condition) {
+    public Status playUntil(String what, Predicate<Status> condition) {
         await(what, () -> {
             playMinute();
             return Eventually.holdsWithin(
@@ -313,32 +313,32 @@ final class Drill implements AutoCloseable {
         return api(Role.OPERATOR).status();
     }
 
-    Status playUntilSettled(int size) {
+    public Status playUntilSettled(int size) {
         return playUntil(
                 size + " settled nodes",
                 status -> status.settled() && status.nodes().size() == size);
     }
 
-    Optional<Instant> latest() {
+    public Optional<Instant> latest() {
         Api.Response answer = api(Role.ANALYST).get("/v1/releases/latest");
         return answer.status() == 503
                 ? Optional.empty()
                 : Optional.of(Instant.parse(answer.require().required("minute").asString()));
     }
 
-    Api.Response lookUp(Instant minute) {
+    public Api.Response lookUp(Instant minute) {
         return api(Role.ANALYST).query("/v1/counts", Map.of("minute", minute, "keys", KEYS));
     }
 
     /** One try at a published minute. */
-    int readStatus(Instant minute) {
+    public int readStatus(Instant minute) {
         return api(Role.ANALYST)
                 .post("/v1/counts", Map.of("minute", minute, "keys", KEYS))
                 .status();
     }
 
     /** Every release in the range that was read before gives the same bytes. */
-    void assertUnchanged(Instant first, Instant last) {
+    public void assertUnchanged(Instant first, Instant last) {
         assertThat(seen.subMap(first, true, last, true))
                 .isNotEmpty()
                 .allSatisfy((minute, before) -> assertThat(
@@ -347,11 +347,11 @@ final class Drill implements AutoCloseable {
                         .isEqualTo(before));
     }
 
-    void assertUnchanged() {
+    public void assertUnchanged() {
         assertUnchanged(Instant.MIN, Instant.MAX);
     }
 
-    void assertTakesNoEvents() {
+    public void assertTakesNoEvents() {
         byte[] body = Play.ndjson(plays(200)).getBytes(StandardCharsets.UTF_8);
         Api.Response answer = api(Role.INGEST).post("/v1/events", "application/x-ndjson", body);
         assertThat(answer.status()).isEqualTo(503);
@@ -362,7 +362,7 @@ final class Drill implements AutoCloseable {
                 .containsOnly("retry");
     }
 
-    void assertHonoursNoToken() {
+    public void assertHonoursNoToken() {
         byte[] body = Play.ndjson(plays(200)).getBytes(StandardCharsets.UTF_8);
         assertThat(List.of(
                         api(Role.INGEST).post("/v1/events", "application/x-ndjson", body),
@@ -376,7 +376,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** In its whole log, since a stack trace can push a line out of the tail. */
-    static boolean hasLogged(LocalNode node, String text) {
+    public static boolean hasLogged(LocalNode node, String text) {
         try {
             return Files.readString(node.log(), StandardCharsets.ISO_8859_1).contains(text);
         } catch (IOException e) {
@@ -385,7 +385,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** The sum over all labels. */
-    double metric(LocalNode node, String name) {
+    public double metric(LocalNode node, String name) {
         List<String> lines = cluster.api(node, Role.OPERATOR)
                 .get("/metrics")
                 .text()
@@ -399,11 +399,11 @@ final class Drill implements AutoCloseable {
     }
 
     /** Until every node has the newest release on its disk. */
-    void awaitCheckpoints() {
+    public void awaitCheckpoints() {
         await("checkpoints", () -> running().stream().allMatch(node -> metric(node, "counter_unsaved_bytes") == 0));
     }
 
-    Status awaitStatus(String what, Predicate<Status> condition) {
+    public Status awaitStatus(String what, Predicate<Status> condition) {
         AtomicReference<Status> last = new AtomicReference<>();
         await(
                 what,
@@ -411,7 +411,7 @@ final class Drill implements AutoCloseable {
         return last.get();
     }
 
-    Status.Withheld awaitWithheld(String reason) {
+    public Status.Withheld awaitWithheld(String reason) {
         return awaitStatus(
                         "withholding: " + reason,
                         status -> status.withheld() != null
@@ -420,7 +420,7 @@ final class Drill implements AutoCloseable {
     }
 
     /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
-    void awaitEveryCopy() {
+    public void awaitEveryCopy() {
         Map<String, Long> furthest =
                 lastIndexes().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
         await(
@@ -433,12 +433,12 @@ final class Drill implements AutoCloseable {
                 .flatMap(node -> LogsOnDisk.lastIndexes(node.directory().data()).entrySet().stream());
     }
 
-    void awaitSettled() {
+    public void awaitSettled() {
         awaitStatus("settling", Status::settled);
     }
 
     /** Follows the remedy, and shows that the next day works. */
-    void abandonToday(String... options) {
+    public void abandonToday(String... options) {
         Instant midnight = now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(1));
         Stream<Object> command = Stream.of("admin", "abandon-day", LocalDate.ofInstant(now, ZoneOffset.UTC));
         assertThat(run(Stream.concat(command, Stream.of(options)).toArray()).ok())
@@ -447,7 +447,7 @@ final class Drill implements AutoCloseable {
         playMinute();
     }
 
-    void await(String what, BooleanSupplier condition) {
+    public void await(String what, BooleanSupplier condition) {
         assertThat(Eventually.holdsWithin(Cli.PATIENCE, () -> holds(condition)))
                 .as(() -> "waiting for " + what + " in " + work + ": "
                         + api(Role.OPERATOR).get("/v1/status").body())

@@ -9,15 +9,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A listener's event. */
-record Play(String id, String user, String track, String region, Instant time) {
+public record Play(String id, String user, String track, String region, Instant time) {
     /** One play each by so many listeners, whom no other key's crowd includes. */
-    static List<Play> crowd(int listeners, String track, String region, Instant time) {
+    public static List<Play> crowd(int listeners, String track, String region, Instant time) {
         return IntStream.range(0, listeners)
                 .mapToObj(i -> new Play("e1", track + "/" + region + "/" + i, track, region, time))
                 .toList();
     }
 
-    static String ndjson(List<Play> plays) {
+    public static String ndjson(List<Play> plays) {
         return plays.stream().map(play -> play.json() + "\n").collect(Collectors.joining());
     }
 

@@ -20,14 +20,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** Sends events, and works out from the acknowledgements alone what the counts must be. */
-final class Tally {
+public final class Tally {
     record Acknowledged(Play play, Instant minute) {}
 
     private final AtomicInteger undecided = new AtomicInteger();
     private final Map<List<String>, Acknowledged> byUserAndId = new ConcurrentHashMap<>();
 
     /** Sends over HTTP until each event has a verdict, and returns the statuses. */
-    List<String> post(Api ingest, List<Play> plays) {
+    public List<String> post(Api ingest, List<Play> plays) {
         byte[] body = Play.ndjson(plays).getBytes(UTF_8);
         Api.Response answer = Eventually.obtain("a node that takes events", Cli.PATIENCE, () -> {
             Api.Response response = ingest.post("/v1/events", "application/x-ndjson", body);
@@ -98,14 +98,14 @@ final class Tally {
     }
 
     /** How many events of one key were counted in each minute. */
-    Map<Instant, Long> perMinute(Map<String, String> key) {
+    public Map<Instant, Long> perMinute(Map<String, String> key) {
         return byUserAndId.values().stream()
                 .filter(event -> event.play().key().equals(key))
                 .collect(Collectors.groupingBy(Acknowledged::minute, Collectors.counting()));
     }
 
     /** The running counts of a minute's day, without the keys that have none. */
-    Map<Map<String, String>, Long> countsAt(Instant minute) {
+    public Map<Map<String, String>, Long> countsAt(Instant minute) {
         Instant midnight = minute.truncatedTo(ChronoUnit.DAYS);
         return byUserAndId.values().stream()
                 .filter(event ->

@@ -4,8 +4,18 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
-import hushcount.server.control.Protocol.Heartbeat;
-import hushcount.server.control.Protocol.Order;
+import hushcount.server.control.link.RosterKeeper;
+import hushcount.server.control.link.RosterOffers;
+import hushcount.server.control.orders.Auditing;
+import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.orders.Protocol.Order;
+import hushcount.server.control.orders.SurvivorCheck;
+import hushcount.server.control.plan.KnownKeysDrafter;
+import hushcount.server.control.reports.Heartbeat;
+import hushcount.server.control.reports.HeartbeatInbox;
+import hushcount.server.control.state.ControllerCopies;
+import hushcount.server.control.state.ControllerMachine;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -37,7 +47,6 @@ import org.slf4j.LoggerFactory;
 /** This node's replica of the controller, if the roster gives it one, and the thread that acts while it leads. */
 public final class ControllerService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
-    static final long GROUP = 0;
     private static final Set<ReplicaStatus.Role> WORKING =
             Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER);
     private static final int MOST_WAITING_QUESTIONS = 256;
@@ -188,7 +197,8 @@ public final class ControllerService implements AutoCloseable {
      * Whether a replica has nothing beyond a view. Its voters must be the view's members too: a move that was called off can still
      * commit, and then a majority of the view's members need not see the next change.
      */
-    static boolean isNewest(long version, Supplier<@Nullable ControllerState> states, Supplier<ReplicaStatus> logs) {
+    public static boolean isNewest(
+            long version, Supplier<@Nullable ControllerState> states, Supplier<ReplicaStatus> logs) {
         // Read on both sides of the log, as an entry or a restart may come in between.
         ControllerState state = states.get();
         ReplicaStatus log = logs.get();
@@ -359,7 +369,8 @@ public final class ControllerService implements AutoCloseable {
         }
         if (roster.controller().heldBy(peers.self())) {
             // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
-            Replica local = raft.open(GROUP, roster.controller().members(), true, machine);
+            Replica local =
+                    raft.open(ControllerMachine.GROUP, roster.controller().members(), true, machine);
             local.allowCopies();
             replica = local;
             if (rosters.isOrderedAlone(roster)) {
@@ -368,7 +379,7 @@ public final class ControllerService implements AutoCloseable {
             }
         } else {
             replica = null;
-            raft.stop(GROUP);
+            raft.stop(ControllerMachine.GROUP);
             stored.setAside(roster.version());
         }
         followedRoster = roster.version();

@@ -1,6 +1,10 @@
 package hushcount.server.control;
 
 import hushcount.formats.Json;
+import hushcount.server.control.orders.Administration;
+import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Policy;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;

@@ -3,6 +3,9 @@ package hushcount.server.control;
 import hushcount.env.Clock;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.FoundingPermit;
 import hushcount.server.identity.Genesis;
 import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Progress;
@@ -26,7 +29,7 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
         return permit.isValidAt(realNow) ? created : inDoubt(created);
     }
 
-    static ControllerState inDoubt(ControllerState created) {
+    public static ControllerState inDoubt(ControllerState created) {
         return created.with(created.progress().with(Hold.UNCLAIMED).with(Hold.UNBEGUN));
     }
 

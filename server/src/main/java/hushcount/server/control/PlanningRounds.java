@@ -1,6 +1,10 @@
 package hushcount.server.control;
 
 import hushcount.env.Clock;
+import hushcount.server.control.placement.Planner;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.status.Diagnosis;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.Cells;

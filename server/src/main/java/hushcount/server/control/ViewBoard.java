@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.state.ViewPatch;
 import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.Map;

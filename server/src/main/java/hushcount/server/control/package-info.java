@@ -1,4 +1,4 @@
-/** The controller: membership, placement, day plans and the published minute. */
+/** The controller's service and its leader's loop, which put the packages below this one to work. */
 @NullMarked
 package hushcount.server.control;
 

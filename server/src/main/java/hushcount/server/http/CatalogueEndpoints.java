@@ -7,7 +7,7 @@ import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueWriter;
 import hushcount.server.read.Catalogues;
-import hushcount.server.read.Releases;
+import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
 import hushcount.server.read.Catalogues;
-import hushcount.server.read.Releases;
+import hushcount.server.read.release.Releases;
 import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package hushcount.server.http;
 
 import hushcount.server.admin.Refusal;
-import hushcount.server.read.Room;
+import hushcount.server.read.release.Room;
 
 /** Takes a read's heap from its lane, in steps. The first step is free, so that small reads never wait for large ones. */
 final class ReadRoom implements Room {

@@ -1,7 +1,7 @@
 package hushcount.server.node;
 
 import hushcount.formats.Json;
-import hushcount.server.raft.LogVersions;
+import hushcount.server.raft.log.LogVersions;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.DamagedFileException;

@@ -8,7 +8,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerNetwork;
-import hushcount.server.raft.RatisHost;
+import hushcount.server.raft.host.RatisHost;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.tls.TlsFiles;
 import hushcount.server.view.Worker;

@@ -6,34 +6,34 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Whether one run of a replica may still act. Once it has ended, it sends, acknowledges and applies nothing. */
-final class Health {
+public final class Health {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile boolean ended;
     private volatile long canvassedNanos = System.nanoTime();
 
-    boolean isUp() {
+    public boolean isUp() {
         return !ended;
     }
 
-    void end() {
+    public void end() {
         ended = true;
     }
 
-    void fail(Throwable cause) {
+    public void fail(Throwable cause) {
         failure.compareAndSet(null, cause);
         end();
     }
 
     /** Notes that the replica asks for votes, or has no need to. */
-    void canvassed() {
+    public void canvassed() {
         canvassedNanos = System.nanoTime();
     }
 
-    boolean hasCanvassedWithin(Duration time) {
+    public boolean hasCanvassedWithin(Duration time) {
         return System.nanoTime() - canvassedNanos < time.toNanos();
     }
 
-    void check() throws IOException {
+    public void check() throws IOException {
         if (ended) {
             Throwable cause = failure.get();
             throw cause == null ? new IOException("the replica is stopping") : new IOException(cause.toString(), cause);

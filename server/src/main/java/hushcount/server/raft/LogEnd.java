@@ -5,9 +5,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /** A log's last entry, in Raft's order: a deposed leader's log may be the longest, and still lack what was committed. */
 public record LogEnd(long term, long index) implements Comparable<LogEnd> {
-    public static final LogEnd EMPTY = of(ReplicaStanding.NOTHING);
+    public static final LogEnd EMPTY = new LogEnd(0, -1);
 
-    static LogEnd of(TermIndex last) {
+    public static LogEnd of(TermIndex last) {
         return new LogEnd(last.getTerm(), last.getIndex());
     }
 

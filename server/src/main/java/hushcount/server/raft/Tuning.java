@@ -6,75 +6,75 @@ import java.time.Duration;
  * The numbers from which all of a host's timing and log length follow. Tests shrink them.
  *
  * @param electionTimeout how long a follower waits, at least, before it doubts a silent leader
- * @param leastLogBytes the log may always grow to about this; see {@link LogLimit}
+ * @param leastLogBytes the log may always grow to about this; see {@code LogLimit}
  * @param catchUpWindow how long entries outlive a routine snapshot. A member that restarts meanwhile needs only those.
  */
-record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow) {
+public record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow) {
     /** A longer log saves snapshots. It costs a dozen replicas a tenth of the disk, and a restart a second for each. */
-    static Tuning forDisk(long diskBytes) {
+    public static Tuning forDisk(long diskBytes) {
         return new Tuning(
                 Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20), Duration.ofMinutes(1));
     }
 
-    Duration longestElectionTimeout() {
+    public Duration longestElectionTimeout() {
         return electionTimeout.multipliedBy(4).dividedBy(3);
     }
 
-    /** Outlasts a usual round of voting. It is the window of a {@link Canvass}. */
-    Duration voteTimeout() {
+    /** Outlasts a usual round of voting. It is the window of a {@code Canvass}. */
+    public Duration voteTimeout() {
         return longestElectionTimeout().multipliedBy(2);
     }
 
-    Duration heartbeat() {
+    public Duration heartbeat() {
         return electionTimeout.dividedBy(4);
     }
 
     /** For what waits on a disk: an append, a vote, or a newcomer's restore. */
-    Duration patience() {
+    public Duration patience() {
         return electionTimeout.multipliedBy(12);
     }
 
-    /** How long a false alarm counts among the {@link Stalls}. */
-    Duration stallMemory() {
+    /** How long a false alarm counts among the {@code Stalls}. */
+    public Duration stallMemory() {
         return electionTimeout.multipliedBy(60);
     }
 
     /** The most that false alarms stretch the election time-out to. */
-    Duration longestAllowance() {
+    public Duration longestAllowance() {
         return electionTimeout.multipliedBy(6);
     }
 
     /** How often a leader asks whether all its voters are alive. */
-    Duration rollCall() {
+    public Duration rollCall() {
         return electionTimeout.multipliedBy(3);
     }
 
     /** A member that is silent for longer is not merely restarting. */
-    Duration longSilence() {
+    public Duration longSilence() {
         return electionTimeout.multipliedBy(20);
     }
 
     /** The same for one whose node runs. */
-    Duration longMending() {
+    public Duration longMending() {
         return longSilence().multipliedBy(3);
     }
 
     /** How long a snapshot that did not fit waits, unless the disk gains room. */
-    Duration waitForRoom() {
+    public Duration waitForRoom() {
         return longMending().multipliedBy(15);
     }
 
     /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
-    Duration purgeDelay() {
+    public Duration purgeDelay() {
         return electionTimeout.multipliedBy(3);
     }
 
     /** How long a leader may take over a sync that a follower has finished. */
-    Duration diskStall() {
+    public Duration diskStall() {
         return electionTimeout.multipliedBy(3);
     }
 
-    int segmentBytes() {
+    public int segmentBytes() {
         return Math.toIntExact(leastLogBytes / 8);
     }
 }

@@ -1,4 +1,7 @@
-/** Replicated state machines on Apache Ratis, behind the restart gate. No Ratis type leaves this package. */
+/**
+ * What the rest of a node sees of Raft: replicas, their state machines and their status. The packages below this one
+ * implement that on Apache Ratis, and no Ratis type leaves them.
+ */
 @NullMarked
 package hushcount.server.raft;
 

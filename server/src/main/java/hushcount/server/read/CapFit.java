@@ -9,6 +9,8 @@ import hushcount.privacy.TallyRule;
 import hushcount.privacy.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.figure.Fetch;
+import hushcount.server.read.release.Release;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.time.Duration;

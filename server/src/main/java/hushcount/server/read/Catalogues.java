@@ -3,6 +3,7 @@ package hushcount.server.read;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.read.release.Releases;
 
 /** The catalogue that this node's answers use. While a new one is being copied here, that is the one before it. */
 public final class Catalogues {

@@ -8,6 +8,7 @@ import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
+import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.View;

@@ -5,6 +5,7 @@ import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.read.release.DayKeys;
 import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package hushcount.server.view;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.wire.HashRange;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public record LedgerShard(
         @JsonSetter(nulls = Nulls.AS_EMPTY) long lastRescue) {
     /** The copies that hold listeners in memory. A third only stores. */
     public static final int DECIDING_COPIES = 2;
+
+    public static final Comparator<LedgerShard> BY_RANGE =
+            (a, b) -> Long.compareUnsigned(a.range().first(), b.range().first());
 
     public LedgerShard {
         lastRescue = rescue == null ? lastRescue : rescue.serial();

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
+import hushcount.server.control.link.RosterKeeper;
+import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;

@@ -2,6 +2,8 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.control.state.Change;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Progress;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package hushcount.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
-import hushcount.server.control.Agreement.Claim;
+import hushcount.server.control.release.Agreement.Claim;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,7 @@ package hushcount.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.Status.NodeStatus;
+import hushcount.server.control.status.Diagnosis;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.NodeReport.ControllerCopy;
 import hushcount.server.admin.Status.NodeStatus;
+import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;

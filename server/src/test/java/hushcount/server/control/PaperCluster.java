@@ -14,6 +14,13 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.control.orders.Administration;
+import hushcount.server.control.placement.Planner;
+import hushcount.server.control.release.Agreement;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.Change;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
@@ -41,73 +48,73 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A controller's state with imagined nodes, which do at once whatever the topology asks. */
-final class PaperCluster {
-    static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
-    static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
-    static final long SHARD_BYTES = 200 << 20;
-    static final long MEMORY_BYTES = 4L << 30;
+public final class PaperCluster {
+    public static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
+    public static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
+    public static final long SHARD_BYTES = 200 << 20;
+    public static final long MEMORY_BYTES = 4L << 30;
 
-    final NodeReports nodeReports = new NodeReports();
-    final Set<String> down = new HashSet<>();
+    public final NodeReports nodeReports = new NodeReports();
+    public final Set<String> down = new HashSet<>();
     /** Nodes that are up, but whose ledger copies do not work. */
-    final Set<String> gated = new HashSet<>();
+    public final Set<String> gated = new HashSet<>();
 
     /** The nodes and shards of copies that were told to load, and have yet to finish. */
-    final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
+    public final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
 
     /** Those of the gated nodes whose deciding copies wait for memory. */
-    final Set<String> putOff = new HashSet<>();
+    public final Set<String> putOff = new HashSet<>();
 
     final Map<String, NodeReport.ControllerCopy> controllerCopies = new HashMap<>();
-    final Set<String> failedDisks = new HashSet<>();
-    final Set<String> fullDisks = new HashSet<>();
+    public final Set<String> failedDisks = new HashSet<>();
+    public final Set<String> fullDisks = new HashSet<>();
     /** For each node named, the last minute that its counters save. */
-    final Map<String, Integer> stuckAt = new HashMap<>();
+    public final Map<String, Integer> stuckAt = new HashMap<>();
     /** Nodes that are up, but that the ledgers' leaders cannot reach. */
-    final Set<String> leftOut = new HashSet<>();
+    public final Set<String> leftOut = new HashSet<>();
 
     /** Survivors that have found that they lack a release. */
-    final Set<String> disproven = new HashSet<>();
+    public final Set<String> disproven = new HashSet<>();
 
     /** Nodes that are up, but finish no move. */
-    final Set<String> neverArriving = new HashSet<>();
+    public final Set<String> neverArriving = new HashSet<>();
 
-    final Set<String> lackingDisk = new HashSet<>();
+    public final Set<String> lackingDisk = new HashSet<>();
 
-    final Set<String> crowded = new HashSet<>();
-    final Set<String> withoutSharedFiles = new HashSet<>();
+    public final Set<String> crowded = new HashSet<>();
+    public final Set<String> withoutSharedFiles = new HashSet<>();
 
     /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
-    final Map<String, Long> ledgerLimits = new HashMap<>();
+    public final Map<String, Long> ledgerLimits = new HashMap<>();
 
-    ControllerState state;
+    public ControllerState state;
     /** The counter shards whose copies lack a closed day. */
-    final Set<Integer> lacking = new HashSet<>();
+    public final Set<Integer> lacking = new HashSet<>();
     /** The nodes whose such copies have a damaged file of it. */
-    final Set<String> withRemnants = new HashSet<>();
+    public final Set<String> withRemnants = new HashSet<>();
 
     /** The nodes that have that day after all, and do not pass it on. */
-    final Set<String> withLastCopies = new HashSet<>();
+    public final Set<String> withLastCopies = new HashSet<>();
 
-    final Set<String> withUnknownDay = new HashSet<>();
+    public final Set<String> withUnknownDay = new HashSet<>();
 
     /** What each copy of a ledger reports, from the next minute on. */
-    Function<LedgerShard, List<Seal>> seals =
+    public Function<LedgerShard, List<Seal>> seals =
             _ -> Collections.nCopies(state.progress().mostMinutesAtOnce(), new Seal(0, List.of()));
 
-    int unsavedMinutes;
+    public int unsavedMinutes;
     /** The nodes have lost what they had in memory, and no ledger has applied its log again. */
-    boolean restarted;
+    public boolean restarted;
 
     private BiFunction<String, Integer, List<Agreement.Claim>> lastClaims = (_, _) -> List.of();
     private long millis;
     private int secretsDrawn;
 
-    PaperCluster(int nodes, int zones) {
+    public PaperCluster(int nodes, int zones) {
         this(nodes, zones, Settings.DEFAULT);
     }
 
-    PaperCluster(int nodes, int zones, Settings settings) {
+    public PaperCluster(int nodes, int zones, Settings settings) {
         List<NodeAddress> addresses =
                 IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
         Genesis genesis = Genesis.create(
@@ -117,22 +124,22 @@ final class PaperCluster {
         freeze(START.toEpochMilli());
     }
 
-    void useRealClock() {
+    public void useRealClock() {
         commit(state.with(state.progress().withTestClock(0)));
     }
 
-    static NodeAddress node(int index, int zones) {
+    public static NodeAddress node(int index, int zones) {
         return new NodeAddress("n" + (index + 1), "host" + index, 7700, zones == 0 ? "" : "z" + index % zones);
     }
 
     /** Takes the next state as a follower would, through the log's encoding. */
-    void commit(ControllerState next) {
+    public void commit(ControllerState next) {
         Change change = Json.read(Json.write(Change.between(state, next, null)), Change.class);
         state = change.applyTo(state).orElseThrow();
         assertThat(state).isEqualTo(next);
     }
 
-    void freeze(long nowMillis) {
+    public void freeze(long nowMillis) {
         Calendar.freeze(
                         state,
                         nowMillis,
@@ -146,25 +153,25 @@ final class PaperCluster {
                 });
     }
 
-    void order(AdminRequest request, long nowMillis, boolean overdue) {
+    public void order(AdminRequest request, long nowMillis, boolean overdue) {
         commit(new Administration(state, nodeReports, nowMillis, overdue, (_, _) -> Optional.empty())
                 .decide(request)
                 .next());
     }
 
-    void order(AdminRequest request) {
+    public void order(AdminRequest request) {
         order(request, START.toEpochMilli(), false);
     }
 
     /** Every live node reports, after a second. Counters have closed as many minutes as the claims give digests. */
-    void report(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
+    public void report(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
         millis += 1000;
         lastClaims = claims;
         hearAll(claims);
     }
 
     /** Takes both steps of a release of what was last reported, and says whether there was one. */
-    boolean publish() {
+    public boolean publish() {
         Calendar.agree(state, nodeReports).ifPresent(this::commit);
         hearAll(lastClaims);
         Optional<ControllerState> next = Calendar.publish(state, nodeReports);
@@ -208,12 +215,12 @@ final class PaperCluster {
     }
 
     /** Lets a second pass, and says whether the planner changed anything. */
-    boolean plan() {
+    public boolean plan() {
         report((_, _) -> List.of());
         return planOnLastReports();
     }
 
-    boolean planOnLastReports() {
+    public boolean planOnLastReports() {
         nodeReports.watchMoves(state.view());
         Optional<ControllerState> next = Planner.next(
                 state, nodeReports, committed(state.topology().roster().controller()));
@@ -221,32 +228,32 @@ final class PaperCluster {
         return next.isPresent();
     }
 
-    void settle() {
+    public void settle() {
         for (int round = 0; plan(); round++) {
             assertThat(round).as("rounds of planning").isLessThan(500);
         }
     }
 
-    void waitUntilGone() {
+    public void waitUntilGone() {
         for (long waited = 0; waited <= NodeReports.GONE_AFTER_MILLIS; waited += 1000) {
             report((_, _) -> List.of());
         }
     }
 
-    void placeFirstCounter(Placement placement) {
+    public void placeFirstCounter(Placement placement) {
         Topology old = state.topology();
         commit(state.with(old.withCounters(
                 Stream.concat(Stream.of(placement), old.counters().stream().skip(1))
                         .toList())));
     }
 
-    List<Placement> placements() {
+    public List<Placement> placements() {
         Topology topology = state.topology();
         return Stream.concat(topology.ledgers().stream().map(LedgerShard::placement), topology.counters().stream())
                 .toList();
     }
 
-    NodeMemory memory(String node) {
+    public NodeMemory memory(String node) {
         if (!ledgerLimits.containsKey(node)) {
             return new NodeMemory(MEMORY_BYTES, 100 * SHARD_BYTES, 0);
         }

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
-import hushcount.server.control.Agreement.Claim;
+import hushcount.server.control.release.Agreement.Claim;
+import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;

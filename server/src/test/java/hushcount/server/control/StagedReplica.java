@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;

@@ -14,7 +14,7 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
-import hushcount.server.raft.RatisHost;
+import hushcount.server.raft.host.RatisHost;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;

@@ -1,0 +1,234 @@
+package hushcount.server.control.clock;
+
+import hushcount.env.Clock;
+import hushcount.server.control.clock.ClockSample.Standing;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.server.view.ClockOffset;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.RealTime;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is
+ * dated to its arrival, so it is never ahead of that peer's clock. Nodes that start with their clocks far ahead cannot outvote
+ * one that has kept the group's time meanwhile.
+ */
+public final class SampledClock implements ClusterClock {
+    private static final Duration REFRESH = Duration.ofSeconds(1);
+    private static final List<Standing> STANDING_CODES = List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED);
+
+    private final Peers peers;
+    private final Clock machine;
+    private final LeapGuard leaps;
+    private final Map<String, ClockSample> samples = new ConcurrentHashMap<>();
+    private final Map<String, Long> firstAskedAtMillis = new ConcurrentHashMap<>();
+    private final Map<String, Long> askedAtMillis = new ConcurrentHashMap<>();
+
+    public SampledClock(Clock machine, Peers peers) {
+        this.peers = peers;
+        this.machine = machine;
+        leaps = new LeapGuard(machine.currentTimeMillis(), steadyMillis());
+        peers.register(PeerMethod.CLOCK, _ -> CompletableFuture.completedFuture(encode(own())));
+    }
+
+    @Override
+    public OptionalLong agreedMillis(List<String> nodes) {
+        ClockSample own = own();
+        if (own.guardedLead() != own.wallLead()) {
+            // The peer that contradicts the leap may have left this node's groups.
+            samples.keySet().forEach(this::sampleOf);
+        }
+        List<ClockSample> group = samplesOf(nodes, own);
+        OptionalLong kept = keptLead(nodes, own);
+        int last = group.size() - majorityOf(nodes);
+        if (last < 0 || (kept.isEmpty() && own.standing() == Standing.NEW && awaitsFirstAnswer(nodes))) {
+            return OptionalLong.empty();
+        }
+        long lead = sorted(group, sample -> countedLead(sample, kept))[last];
+        if (showing(lead, group) >= majorityOf(nodes)) {
+            // The lower of two may be one slow clock's time, which must not become the time to keep.
+            leaps.noteAgreed(lead);
+        }
+        return OptionalLong.of(own.atMillis() + lead);
+    }
+
+    /**
+     * From the time that a majority have reached to one that a majority of the wall clocks have not passed. A node that has
+     * kept the time of an earlier agreement decides between the two.
+     */
+    public RealTime realTime(List<String> nodes) {
+        ClockSample own = own();
+        List<ClockSample> group = samplesOf(nodes, own);
+        int majority = majorityOf(nodes);
+        if (group.size() < majority) {
+            return RealTime.UNKNOWN;
+        }
+        OptionalLong kept = keptLead(nodes, own);
+        long reached = sorted(group, sample -> countedLead(sample, kept))[group.size() - majority];
+        long notPassed = Math.max(reached, sorted(group, ClockSample::wallLead)[majority - 1]);
+        RealTime lead = kept.isPresent()
+                ? RealTime.at(Math.clamp(kept.getAsLong(), reached, notPassed))
+                : new RealTime(reached, notPassed);
+        return lead.plus(own.atMillis());
+    }
+
+    /** The wall clocks must show it too: a leap that is left out may be one by which slow clocks were set right. */
+    @Override
+    public boolean isDisputed(long millis, List<String> nodes) {
+        return isLeadDisputed(millis - steadyMillis(), nodes);
+    }
+
+    @Override
+    public Supplier<CompletableFuture<Boolean>> laterDispute(long millis, List<String> nodes) {
+        long lead = millis - steadyMillis();
+        return () -> ClockOffset.between(own().wallLead(), lead).isTolerated()
+                ? CompletableFuture.completedFuture(false)
+                : CompletableFuture.allOf(nodes.stream()
+                                .filter(node -> !node.equals(peers.self()))
+                                .map(this::ask)
+                                .toArray(CompletableFuture<?>[]::new))
+                        .handle((_, _) -> isLeadDisputed(lead, nodes));
+    }
+
+    private boolean isLeadDisputed(long lead, List<String> nodes) {
+        ClockSample own = own();
+        // A peer may have made this node's leap too, since it answered or while its answer was under way.
+        List<ClockSample> group = samplesOf(nodes, own).stream()
+                .filter(sample -> sample.equals(own) || !leaps.hasSteppedSince(sample.atMillis() - REFRESH.toMillis()))
+                .toList();
+        return backers(lead, group, ClockSample::guardedLead) < majorityOf(nodes)
+                || backers(lead, group, ClockSample::wallLead) < majorityOf(nodes);
+    }
+
+    @Override
+    public boolean allHaveReached(long millis, List<String> nodes) {
+        return samplesOf(nodes, own()).stream().allMatch(sample -> steadyMillis() + sample.guardedLead() >= millis);
+    }
+
+    /** From the nearest of these nodes' clocks, so that one wrong peer among several accuses no other node. */
+    public ClockOffset offsetFrom(List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> !node.equals(peers.self()))
+                .flatMap(node -> sampleOf(node).stream())
+                .map(sample -> ClockOffset.between(machine.currentTimeMillis(), steadyMillis() + sample.guardedLead()))
+                .min(Comparator.comparingLong(offset -> Math.abs(offset.seconds())))
+                .orElse(ClockOffset.NONE);
+    }
+
+    /** A removed node's last word must not hold the time back for ever. */
+    public void forget(Predicate<String> removed) {
+        samples.keySet().removeIf(removed);
+    }
+
+    /** The latest time that a node has carried on from an earlier agreement. Its silence does not take that back. */
+    private OptionalLong keptLead(List<String> nodes, ClockSample own) {
+        return nodes.stream()
+                .map(node -> node.equals(peers.self()) ? own : samples.get(node))
+                .filter(sample -> sample != null && sample.standing() == Standing.BACKED)
+                .mapToLong(ClockSample::guardedLead)
+                .max();
+    }
+
+    private static long[] sorted(List<ClockSample> group, ToLongFunction<ClockSample> leadOf) {
+        return group.stream().mapToLong(leadOf).sorted().toArray();
+    }
+
+    private static long countedLead(ClockSample sample, OptionalLong kept) {
+        long lead = sample.guardedLead();
+        return sample.standing() == Standing.NEW && lead - kept.orElse(lead) > LeapGuard.LEAP_MILLIS
+                ? kept.getAsLong()
+                : lead;
+    }
+
+    /** The node that has not answered yet may be the one that has kept the time. */
+    private boolean awaitsFirstAnswer(List<String> nodes) {
+        long steady = steadyMillis();
+        return nodes.stream()
+                .filter(node -> !node.equals(peers.self()) && !samples.containsKey(node))
+                .anyMatch(
+                        node -> steady - firstAskedAtMillis.getOrDefault(node, steady) < ClockSample.VALID.toMillis());
+    }
+
+    private static long showing(long lead, List<ClockSample> group) {
+        return group.stream()
+                .filter(sample -> Math.abs(sample.guardedLead() - lead) <= LeapGuard.LEAP_MILLIS)
+                .count();
+    }
+
+    private static long backers(long lead, List<ClockSample> group, ToLongFunction<ClockSample> leadOf) {
+        return group.stream()
+                .filter(sample ->
+                        ClockOffset.between(leadOf.applyAsLong(sample), lead).isTolerated())
+                .count();
+    }
+
+    private static int majorityOf(List<String> nodes) {
+        return nodes.size() / 2 + 1;
+    }
+
+    private List<ClockSample> samplesOf(List<String> nodes, ClockSample own) {
+        List<ClockSample> known = new ArrayList<>(nodes.size());
+        for (String node : nodes) {
+            (node.equals(peers.self()) ? Optional.of(own) : sampleOf(node)).ifPresent(known::add);
+        }
+        return known;
+    }
+
+    private ClockSample own() {
+        long steady = steadyMillis();
+        return leaps.read(machine.currentTimeMillis(), steady, samples.values());
+    }
+
+    private Optional<ClockSample> sampleOf(String node) {
+        long steady = steadyMillis();
+        Long asked = askedAtMillis.get(node);
+        if (asked == null || steady - asked > REFRESH.toMillis()) {
+            firstAskedAtMillis.putIfAbsent(node, steady);
+            askedAtMillis.put(node, steady);
+            var _ = ask(node);
+        }
+        return Optional.ofNullable(samples.get(node)).filter(sample -> sample.isValid(steady));
+    }
+
+    private CompletableFuture<Void> ask(String node) {
+        return peers.call(Peers.Lane.CONTROL, node, PeerMethod.CLOCK, new byte[0], REFRESH)
+                .thenAccept(answer ->
+                        samples.merge(node, decode(ByteBuffer.wrap(answer)), (last, next) -> next.after(last)));
+    }
+
+    private static byte[] encode(ClockSample own) {
+        return ByteBuffer.allocate(2 * Long.BYTES + 1)
+                .putLong(own.atMillis() + own.wallLead())
+                .putLong(own.atMillis() + own.guardedLead())
+                .put((byte) STANDING_CODES.indexOf(own.standing()))
+                .array();
+    }
+
+    private ClockSample decode(ByteBuffer answer) {
+        // Rounded up, so that the reading stays behind the peer's clock.
+        long arrived = Math.ceilDiv(machine.nanoTime(), 1_000_000);
+        return new ClockSample(
+                answer.getLong() - arrived,
+                answer.getLong() - arrived,
+                STANDING_CODES.get(answer.get()),
+                arrived,
+                Long.MIN_VALUE);
+    }
+
+    private long steadyMillis() {
+        return Math.floorDiv(machine.nanoTime(), 1_000_000);
+    }
+}

@@ -1,0 +1,62 @@
+package hushcount.server.control.link;
+
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.catalogue.SharedFiles;
+import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.quorum.Quorum;
+import hushcount.server.store.DiskGuard;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the catalogue as a shared file, which the controller names once most of its nodes have it. */
+public record SharedCatalogue(SharedFiles files, ControllerLink controller, DiskGuard disk) implements CatalogueStore {
+    @Override
+    public Optional<CheckedFile> content(String id) {
+        return files.content(id);
+    }
+
+    @Override
+    public void requireRoom(long bytes) {
+        if (bytes > SharedFiles.SMALL_BYTES && !disk.hasRoom()) {
+            throw new Refusal(413, "The catalogue was not stored: it would leave this node's disk no room for events.");
+        }
+    }
+
+    @Override
+    public void store(String operator, @Nullable Instant restoredFrom, Draft draft) throws IOException {
+        Path path = files.draft();
+        try {
+            draft.writeTo(path);
+            requireRoom(Files.size(path));
+            String id = files.add(path);
+            Quorum.of(
+                            controller
+                                    .freshView()
+                                    .join()
+                                    .topology()
+                                    .roster()
+                                    .controller()
+                                    .members(),
+                            node -> files.copyTo(node, id, SharedFiles.Need.READS))
+                    .join();
+            controller
+                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom))
+                    .join();
+            // This node must read the new one from its answer on.
+            controller.freshView().join();
+        } catch (CompletionException e) {
+            throw new Refusal(
+                    503,
+                    "The catalogue may not be stored: most of the controller's nodes must be up, with room on their disks. Send it again.");
+        } finally {
+            Files.deleteIfExists(path);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package hushcount.server.control.orders;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.placement.CounterPlanner;
+import hushcount.server.control.release.Retention;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.Day;
+import hushcount.server.view.LostDays;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Schedule;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The controller's part of a day's backup: the plan with its secret, and the last publication. It leaves out which shards
+ * were given up, since one may have turned up by the time of a restore.
+ *
+ * @param firstMinute of the day's releases, which stored formats 1 and 2 have only here
+ */
+public record ClosedDay(Day day, int firstMinute) {
+    public ClosedDay {
+        day = day.orWith(day.counterShards(), firstMinute).withGivenUp(List.of());
+    }
+
+    public ClosedDay(Day day) {
+        this(day, day.firstMinute());
+    }
+
+    /**
+     * Puts the day back on record. It is closed and behind the open day, so nothing is ever counted under its secret
+     * again, and counters take only archives that match its publication. Throws {@link Refusal}.
+     */
+    public ControllerState restoreInto(ControllerState state) {
+        Schedule old = state.schedule();
+        String name = Minutes.formatDay(day.number());
+        if (state.progress().rolledBack()
+                || day.number() >= Minutes.day(state.progress().nextMinute())) {
+            throw new Refusal(
+                    409,
+                    "A backup of " + name
+                            + " can be restored only once that day is over and the cluster is not halted. `hushcount status` says whether a day must be abandoned first.");
+        }
+        if (!Retention.admits(state, day.number())) {
+            throw new Refusal(410, name + " is past the retention.");
+        }
+        Optional<Day> known = knownTo(state);
+        ControllerState retaining = day.number() < old.firstRetainedDay() ? state.with(retainingThis(old)) : state;
+        if (known.isPresent() && hasReleasesOf(known.get())) {
+            return retaining;
+        }
+        if (known.isPresent() && !holdsLostEndOf(known.get(), state.progress())) {
+            throw new Refusal(409, "The cluster has other releases of " + name + " than this backup, and they stand.");
+        }
+        List<Day> days = Stream.concat(
+                        old.days().stream().filter(other -> other.number() != day.number()), Stream.of(day))
+                .sorted(Comparator.comparingInt(Day::number))
+                .toList();
+        // Emptied disks do not know when they began.
+        boolean startsHistory = old.firstMinute() == 0 && days.getFirst().number() == day.number();
+        int first = startsHistory ? firstMinute : Math.min(firstMinute, old.firstMinute());
+        Schedule next = retaining.schedule().withDays(first, days);
+        if (first != old.firstMinute()) {
+            int end = Math.max(next.lost().end(), Minutes.day(old.firstMinute()));
+            next = next.with(LostDays.between(firstDayOfHistory(old), end));
+        }
+        // A cluster that was created again has only the shards that it began with.
+        return CounterPlanner.grow(retaining, day.counterShards()).with(next);
+    }
+
+    /** The erased days after it stop being past the retention, and backups may hold them too. */
+    private Schedule retainingThis(Schedule old) {
+        LostDays erased = LostDays.between(day.number() + 1, old.firstRetainedDay());
+        return old.with(old.lost().and(erased)).retainingFrom(day.number());
+    }
+
+    /** Archives that end with the closing which it replaces would no longer be read, although they are sound. */
+    boolean replacesClosingIn(ControllerState state) {
+        return knownTo(state).filter(known -> !hasReleasesOf(known)).isPresent();
+    }
+
+    private Optional<Day> knownTo(ControllerState state) {
+        return state.schedule().day(day.number()).filter(listed -> listed.closing() != null);
+    }
+
+    /** The restored budget tells it. Without that, only a day that began after its midnight does; else it is 0. */
+    private int firstDayOfHistory(Schedule old) {
+        int ofThis = firstMinute > Minutes.firstOf(day.number()) ? day.number() : 0;
+        return old.expired().stream()
+                .mapToInt(Schedule.Spending::firstDay)
+                .filter(spent -> spent <= day.number())
+                .min()
+                .orElse(ofThis);
+    }
+
+    private boolean hasReleasesOf(Day known) {
+        return known.plan().equals(day.plan()) && Objects.equals(known.closing(), day.closing());
+    }
+
+    /**
+     * Whether the cluster lost what came after its last release of this day, and the backup has more. It cannot know how much: the
+     * survivor of a lost controller has seen none of it.
+     */
+    private boolean holdsLostEndOf(Day known, Progress progress) {
+        int kept = Objects.requireNonNull(known.closing()).minute();
+        return known.plan().equals(day.plan())
+                && kept < Objects.requireNonNull(day.closing()).minute()
+                && kept < progress.lostThroughMinute();
+    }
+}

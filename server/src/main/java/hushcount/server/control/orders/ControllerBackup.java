@@ -1,0 +1,243 @@
+package hushcount.server.control.orders;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.placement.Placements;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.Retention;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.Policy;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Day;
+import hushcount.server.view.LostDays;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.Schedule.Spending;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators have ordered and what the days have spent. Restoring it merges it with what the cluster knows, so an old
+ * backup undoes nothing, and repeating it changes nothing.
+ *
+ * @param originMinute where the ledgers' history began
+ * @param nodes the members; none in stored format 2
+ * @param leavingNodes the members that were draining or revoked; none in stored format 2
+ * @param secretHashes by day, to tell whether a day's plan is still the same
+ */
+public record ControllerBackup(
+        Instant taken,
+        int originMinute,
+        Settings settings,
+        Instant settingsChanged,
+        List<Token> tokens,
+        List<Token> revokedTokens,
+        List<String> nodes,
+        List<String> leavingNodes,
+        List<String> removedNodes,
+        List<AuditEntry> audit,
+        List<Spending> spending,
+        List<Integer> unrecordedDays,
+        Map<Integer, String> secretHashes) {
+    public ControllerBackup {
+        nodes = Objects.requireNonNullElse(nodes, List.of());
+        leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
+    }
+
+    /** @param genesis what a cluster which is created again begins with */
+    static ControllerBackup of(ControllerState state, Genesis genesis, long nowMillis) {
+        List<Token> tokens = state.topology().tokens();
+        Policy policy = state.policy()
+                .withRevoked(genesis.tokens().stream()
+                        .filter(token -> !tokens.contains(token))
+                        .toList());
+        // Stored format 1 kept no time of a change, which must still outrank the first settings.
+        boolean undated = policy.settingsChanged().equals(Instant.EPOCH)
+                && !policy.settings().equals(genesis.settings());
+        return new ControllerBackup(
+                Instant.ofEpochMilli(nowMillis),
+                state.topology().origin().firstMinute(),
+                policy.settings(),
+                undated ? Instant.EPOCH.plusMillis(1) : policy.settingsChanged(),
+                tokens,
+                policy.revokedTokens(),
+                state.topology().roster().nodes().stream().map(NodeAddress::id).toList(),
+                Stream.concat(policy.draining().stream(), policy.revokedMembers().stream())
+                        .toList(),
+                policy.removed(),
+                Auditing.forBackup(state.audit()),
+                state.schedule().spent().entries(),
+                state.schedule().unrecordedDays(),
+                state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)));
+    }
+
+    /**
+     * Throws {@link Refusal}.
+     *
+     * @param spared a token that stays for now, even if it was revoked
+     */
+    ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
+        ControllerState next = state.withAudit(state.unaudited(audit));
+        Policy policy =
+                withReturnedNodesRevoked(mergedPolicy(state), state.topology().roster());
+        if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
+            next = next.with(policy);
+        }
+        List<Token> merged = mergedTokens(state.topology().tokens(), policy.revokedTokens(), spared);
+        if (!merged.equals(state.topology().tokens())) {
+            next = next.with(state.topology().withTokens(merged));
+        }
+        Schedule old = state.schedule();
+        next = new LostSpending(this, state.view(), nowMillis)
+                .merged()
+                .map(next::with)
+                .orElse(next);
+        next = withEarlierDaysInDoubt(next);
+        Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
+        boolean settingsReturn = !policy.settings().equals(state.policy().settings());
+        boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)
+                && takenDay() >= Minutes.day(state.progress().nextMinute());
+        boolean mustEnd = ranToday
+                || old.days().stream()
+                        .filter(day -> !day.closed())
+                        .anyMatch(day ->
+                                wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
+        Progress progress = mustEnd ? claimed.with(Progress.Hold.RESTORED) : claimed;
+        if (takenDay() > Minutes.day(progress.nextMinute())) {
+            // The lost cluster ran on beside this one, so no later day may be spared.
+            progress = progress.without(Progress.Hold.UNBEGUN);
+        }
+        return progress.equals(state.progress()) ? next : next.with(progress);
+    }
+
+    /** A cluster that was created again learns here that there were days before its own, which other files may hold. */
+    private ControllerState withEarlierDaysInDoubt(ControllerState state) {
+        Schedule old = state.schedule();
+        int own = Minutes.day(old.firstMinute());
+        int first = spending.stream().mapToInt(Spending::firstDay).min().orElse(own);
+        // The lost cluster may have run on while this one waited.
+        int end = isWaiting(state.progress()) ? Math.max(own, takenDay()) : own;
+        if (first >= Minutes.day(old.firstPossibleMinute()) && end == own) {
+            return state;
+        }
+        LostDays lost = old.lost().and(LostDays.between(Math.min(first, own), end));
+        int firstRetained = Math.max(old.firstRetainedDay(), Math.min(own, Retention.firstAdmittedDay(state)));
+        int firstMinute = first == own ? Math.min(old.firstMinute(), startOn(own)) : old.firstMinute();
+        if (lost.equals(old.lost()) && firstRetained == old.firstRetainedDay() && firstMinute == old.firstMinute()) {
+            return state;
+        }
+        return state.with(old.withDays(firstMinute, old.days()).with(lost).retainingFrom(firstRetained));
+    }
+
+    /** Whether a new cluster has yet to begin. An earlier backup may have turned its hold into the other. */
+    private static boolean isWaiting(Progress progress) {
+        return progress.holds(Progress.Hold.UNBEGUN)
+                || (progress.holds(Progress.Hold.RESTORED) && progress.published() == null && !progress.rolledBack());
+    }
+
+    /** When the backup's cluster began on its first day, at the earliest. An abandonment has moved the origin on. */
+    private int startOn(int firstDay) {
+        return Minutes.day(originMinute) == firstDay ? originMinute : Minutes.firstOf(firstDay);
+    }
+
+    private Policy mergedPolicy(ControllerState state) {
+        Policy old = state.policy();
+        Stream<String> stillGone = Stream.concat(removedNodes.stream(), lostNodes(state.progress()))
+                .filter(node -> state.topology().roster().node(node).isEmpty());
+        Policy merged = old.withRevoked(revokedTokens)
+                .withRemoved(Stream.concat(old.removed().stream(), stillGone)
+                        .distinct()
+                        .toList());
+        return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
+    }
+
+    /**
+     * A removed node is a member again after a rollback, or if the cluster is created anew with it. The cluster runs on it, so it
+     * cannot be refused at once. It is drained if enough nodes stay for every copy, and else waits to be replaced.
+     */
+    private Policy withReturnedNodesRevoked(Policy policy, Roster roster) {
+        List<String> returned = roster.nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> removedNodes.contains(node) || leavingNodes.contains(node))
+                .filter(node -> !policy.draining().contains(node)
+                        && !policy.revokedMembers().contains(node))
+                .toList();
+        int spare = roster.nodes().size()
+                - policy.draining().size()
+                - policy.revokedMembers().size()
+                - Placements.COPIES;
+        int leaving = Math.clamp(spare, 0, returned.size());
+        return policy.withMoreDraining(returned.subList(0, leaving))
+                .withMoreRevokedMembers(returned.subList(leaving, returned.size()));
+    }
+
+    /** The members that the backup has as removed. */
+    List<String> returnedIn(ControllerState state) {
+        return Stream.concat(
+                        state.policy().revokedMembers().stream(),
+                        state.policy().draining().stream()
+                                .filter(node -> removedNodes.contains(node) && !state.isGivenUp(node)))
+                .toList();
+    }
+
+    /** Members that a rollback has only forgotten may still run, with the last copies, and can be added again. */
+    private Stream<String> lostNodes(Progress progress) {
+        return progress.lostThroughMinute() > 0 || progress.copied() ? Stream.empty() : nodes.stream();
+    }
+
+    /** The names of the backup's tokens that the cluster has under another, with that one. */
+    Map<String, String> renamedIn(ControllerState state) {
+        return tokens.stream()
+                .filter(token -> !token.equals(token.setApart()))
+                .filter(token -> state.topology().tokens().contains(token.setApart()))
+                .collect(Collectors.toMap(Token::name, token -> token.setApart().name()));
+    }
+
+    private List<Token> mergedTokens(List<Token> present, List<Token> revoked, @Nullable Token spared) {
+        // A revocation holds under either name.
+        Set<Token> ended = revoked.stream().map(Token::setApart).collect(Collectors.toSet());
+        List<Token> merged = present.stream()
+                .filter(token -> token.equals(spared) || !ended.contains(token.setApart()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (Token token : tokens) {
+            // The name of a token that is only spared comes free with the next restore.
+            boolean waits = spared != null && ended.contains(spared.setApart()) && token.clashesWith(spared);
+            if (!waits && !ended.contains(token.setApart())) {
+                Stream.of(token, token.setApart())
+                        .filter(named -> merged.stream().noneMatch(named::clashesWith))
+                        .findFirst()
+                        .ifPresent(merged::add);
+            }
+        }
+        if (merged.stream().noneMatch(Token::operatesForEver)) {
+            throw new Refusal(
+                    409, "The backup has every operator token revoked that never expires. Create another first.");
+        }
+        return merged;
+    }
+
+    boolean wasBegunUnderAnotherSecret(Day day) {
+        String hash = secretHashes.get(day.number());
+        return day.number() <= takenDay() && hash != null && !hash.equals(secretHash(day));
+    }
+
+    int takenDay() {
+        return Minutes.day(Minutes.of(taken.toEpochMilli()));
+    }
+
+    private static String secretHash(Day day) {
+        return Token.hash(day.plan().secret().hex());
+    }
+}

@@ -1,0 +1,33 @@
+package hushcount.server.control.orders;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Token;
+import hushcount.server.peer.PeerMethod;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The messages of the controller's {@link PeerMethod}s, all in JSON. A node that does not lead fails the leader's methods. */
+public final class Protocol {
+    public static final byte[] NOTHING = new byte[0];
+
+    public record Order(String operator, AdminRequest request) {}
+
+    /**
+     * It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day.
+     *
+     * @param shardsAreIn each counter shard was seen to have two archives that reach the day's last release
+     */
+    public record Restoration(String operator, ClosedDay day, boolean shardsAreIn) {}
+
+    public record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
+
+    /** See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask. */
+    public record NewCatalogue(
+            String operator, String file, @Nullable Instant restoredFrom) {}
+
+    /** @param status an HTTP status; unless it is 200, the body is the text of the refusal */
+    public record Outcome(int status, JsonNode body) {}
+
+    private Protocol() {}
+}

@@ -1,0 +1,83 @@
+package hushcount.server.control.placement;
+
+import hushcount.server.control.placement.Mover.Throttle;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
+import hushcount.server.view.Roster;
+import java.util.List;
+
+/** Which nodes may be given copies, and which should lose theirs. */
+public final class NodePool {
+    private final ControllerState state;
+    private final NodeReports nodeReports;
+    private final List<NodeAddress> usable;
+    private final List<NodeAddress> forShards;
+    private final Cells cells;
+    private final int staying;
+    private final MemoryForecast forecast;
+
+    public NodePool(ControllerState state, NodeReports nodeReports) {
+        Roster roster = state.topology().roster();
+        this.state = state;
+        this.nodeReports = nodeReports;
+        forecast = new MemoryForecast(nodeReports);
+        usable = roster.nodes().stream()
+                .filter(node -> !state.policy().draining().contains(node.id()))
+                .filter(node -> nodeReports
+                        .report(node.id())
+                        .filter(report -> !report.diskNearlyFull() && !report.diskFailed())
+                        .isPresent())
+                .toList();
+        forShards = roster.withoutSpared(usable);
+        cells = Cells.of(roster);
+        staying = roster.nodes().size() - state.policy().draining().size();
+    }
+
+    public List<NodeAddress> usable() {
+        return usable;
+    }
+
+    /** The usable nodes, less those that a large cluster keeps for its controller. */
+    List<NodeAddress> forShards() {
+        return forShards;
+    }
+
+    Cells cells() {
+        return cells;
+    }
+
+    /** How many a shard should have. */
+    int copies() {
+        return Math.min(Placements.COPIES, staying);
+    }
+
+    /** Ledgers and counters share it. */
+    MemoryForecast forecast() {
+        return forecast;
+    }
+
+    Mover mover(Throttle throttle) {
+        return new Mover(forShards, cells, nodeReports, forecast, this::isUnwanted, copies(), throttle);
+    }
+
+    Mover controllerMover(Throttle throttle) {
+        return new Mover(
+                usable,
+                Cells.single(state.topology().roster().nodes()),
+                nodeReports,
+                forecast,
+                this::isLeaving,
+                Placements.controllerSize(staying),
+                throttle);
+    }
+
+    boolean isUnwanted(String node) {
+        return isLeaving(node) || state.topology().roster().spares(node);
+    }
+
+    private boolean isLeaving(String node) {
+        return nodeReports.gone(node) || state.policy().draining().contains(node);
+    }
+}

@@ -1,0 +1,77 @@
+package hushcount.server.control.placement;
+
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import hushcount.wire.HashRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where shards go at first: evenly, and with each shard's copies in one cell and in different zones. */
+public final class Placements {
+    public static final int COPIES = 3;
+
+    /** A lone node has two, so that it can judge on two cores. */
+    private static final int FEWEST_LEDGERS = 2;
+
+    private Placements() {}
+
+    static int controllerSize(int nodes) {
+        return nodes >= Genesis.LARGEST_CONTROLLER ? Genesis.LARGEST_CONTROLLER : Math.min(COPIES, nodes);
+    }
+
+    public static Roster firstRoster(Genesis genesis) {
+        List<NodeAddress> nodes = genesis.nodes();
+        Placement controller = Placement.on(new Loads(nodes).choose(0, controllerSize(nodes.size())));
+        return CellPlanner.arrange(new Roster(1, nodes, controller), List.of(), genesis.settings());
+    }
+
+    /** One for each node to lead, since Raft's work follows the number of groups. */
+    public static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int firstId) {
+        List<Placement> placements = spread(roster, nodes, Math.max(FEWEST_LEDGERS, nodes.size()));
+        List<HashRange> ranges = HashRange.ALL.split(placements.size());
+        return StoringPlanner.assignFirst(IntStream.range(0, ranges.size())
+                .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))
+                .toList());
+    }
+
+    public static List<Placement> spread(Roster roster, List<NodeAddress> nodes, int shards) {
+        Cells cells = Cells.of(roster);
+        Loads loads = new Loads(nodes, cells);
+        CellLoads cellLoads = new CellLoads(cells, loads::isUsable);
+        Map<String, Integer> led = new HashMap<>();
+        List<Placement> placements = new ArrayList<>();
+        for (int shard = 0; shard < shards; shard++) {
+            List<String> members =
+                    new ArrayList<>(loads.choose(cellLoads.idlest(1).orElse(0), Math.min(COPIES, nodes.size())));
+            members.sort(Comparator.comparing(node -> led.getOrDefault(node, 0)));
+            led.merge(members.getFirst(), 1, Integer::sum);
+            placements.add(Placement.on(List.copyOf(members)));
+            cellLoads.add(placements.getLast(), 1);
+        }
+        return placements;
+    }
+
+    /** The share of all listeners that a shard owns. */
+    static double weight(LedgerShard shard) {
+        return ((shard.range().last() - shard.range().first()) >>> 1) / 0x1p63;
+    }
+
+    /** The nodes that have a copy of anything, or are getting one. */
+    public static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
+        return Stream.of(ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
+                .flatMap(placements -> placements)
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,305 @@
+package hushcount.server.control.placement;
+
+import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.control.placement.Mover.Cargo;
+import hushcount.server.control.placement.Mover.Throttle;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Policy;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One round of keeping the topology right: finishes moves and splits that the nodes report done, starts the next ones,
+ * and forgets drained nodes. A shard is never moved and split at once.
+ */
+public final class Planner {
+    private static final Throttle LEDGER_MOVES = new Throttle(2, 3, 1);
+
+    /** A cluster's first shards split when they own more than this many times one node's even share of the listeners. */
+    private static final double WIDEST_FIRST_SHARE = 1.1;
+    /** After that they are cut finer, since moves do not even out coarse shards as well as the first placement does. */
+    private static final double WIDEST_SHARE = 2.0 / 3;
+    /** Splits happen as a minute ends, and its release waits for the slowest node. */
+    private static final int MOST_SPLITS = 48;
+
+    private final ControllerState state;
+    private final NodeReports nodeReports;
+    private final NodePool pool;
+    private int nextLedgerId;
+    private int splitting;
+
+    private Planner(ControllerState state, NodeReports nodeReports) {
+        this.state = state;
+        this.nodeReports = nodeReports;
+        this.pool = new NodePool(state, nodeReports);
+        this.nextLedgerId = state.policy().nextLedgerId();
+    }
+
+    /** @param controllerMembers the controller group's committed members; empty while they are changing */
+    public static Optional<ControllerState> next(
+            ControllerState state, NodeReports nodeReports, List<String> controllerMembers) {
+        return state.progress().halted() ? Optional.empty() : new Planner(state, nodeReports).plan(controllerMembers);
+    }
+
+    /** The one part of a round that cannot wait for the next: a split shard takes no events until its child is listed. */
+    public static Optional<ControllerState> listChildren(ControllerState state, NodeReports nodeReports) {
+        Topology old = state.topology();
+        if (state.progress().halted() || old.ledgers().stream().noneMatch(shard -> hasSplit(shard, nodeReports))) {
+            return Optional.empty();
+        }
+        List<LedgerShard> ledgers = old.ledgers().stream()
+                .flatMap(shard -> hasSplit(shard, nodeReports) ? shard.halves().stream() : Stream.of(shard))
+                .toList();
+        return Optional.of(state.with(old.withLedgers(ledgers)));
+    }
+
+    /** The shards that should leave a node, and for which none of the nodes that could take them has room. */
+    public static List<LedgerShard> homeless(ControllerState state, NodeReports nodeReports) {
+        Planner planner = new Planner(state, nodeReports);
+        Mover mover = planner.pool.mover(LEDGER_MOVES);
+        return state.topology().ledgers().stream()
+                .filter(shard -> mover.waitsForRoom(shard.placement(), planner.cargo(shard)))
+                .toList();
+    }
+
+    private Cargo cargo(LedgerShard shard) {
+        long bytes = 0;
+        for (LedgerCopy copy : nodeReports.copiesOf(shard)) {
+            bytes = Math.max(bytes, copy.bytes());
+        }
+        return new Cargo(Placements.weight(shard), bytes);
+    }
+
+    private Optional<ControllerState> plan(List<String> controllerMembers) {
+        Topology old = state.topology();
+        List<LedgerShard> ledgers = ledgers();
+        List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
+        Placement controller = controller(controllerMembers);
+        Policy policy = state.policy();
+        Set<String> holders = new HashSet<>(Placements.holders(ledgers, counters, controller));
+        policy.draining().stream()
+                .filter(new SharedFileCopies(state, nodeReports)::isStillNeeded)
+                .forEach(holders::add);
+        List<NodeAddress> nodes = old.roster().nodes().stream()
+                .filter(node ->
+                        holders.contains(node.id()) || !policy.draining().contains(node.id()))
+                .toList();
+        Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
+        Roster arranged = CellPlanner.arrange(
+                        new Roster(
+                                old.roster().version(),
+                                nodes,
+                                controller,
+                                old.roster().cells()),
+                        ledgers,
+                        policy.settings())
+                .withRemoved(remaining.removed());
+        Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
+        if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                state.with(new Topology(old.version() + 1, roster, old.origin(), ledgers, counters, old.tokens()))
+                        .with(remaining));
+    }
+
+    /** No load is counted for it, so it is balanced only to spread over the zones. */
+    private Placement controller(List<String> committed) {
+        Mover mover = pool.controllerMover(LEDGER_MOVES);
+        Placement old = state.topology().roster().controller();
+        Placement repaired = mover.repair(settleGroup(old, committed, mover, Cargo.CONTROLLER), Cargo.CONTROLLER);
+        boolean whole = !old.moving() && committed.containsAll(repaired.members());
+        return whole ? mover.balance(repaired, Cargo.CONTROLLER).orElse(repaired) : repaired;
+    }
+
+    private List<LedgerShard> ledgers() {
+        Mover mover = pool.mover(LEDGER_MOVES);
+        List<LedgerShard> shards = new ArrayList<>();
+        for (LedgerShard shard : state.topology().ledgers()) {
+            shards.addAll(settle(shard, mover));
+        }
+        releaseMovedCopies(shards);
+        StoringPlanner storing = new StoringPlanner(nodeReports, pool.forecast());
+        for (LedgerShard shard : shards) {
+            Cargo cargo = cargo(shard);
+            mover.count(shard.placement(), cargo);
+            storing.count(shard);
+            promiseWhatIsLoading(shard, cargo);
+            if (shard.splitChild() != 0) {
+                splitting++;
+                pool.forecast().promise(shard.placement().members(), cargo.neededBytes() / 2);
+            } else if (nodeReports.isLed(shard)) {
+                mover.countTraffic(shard.placement(), cargo);
+            }
+        }
+        shards.replaceAll(
+                shard -> storing.unload(storing.load(shard, cargo(shard).neededBytes())));
+        shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
+        LoadReserves reserves = new LoadReserves(shards, nodeReports);
+        // A missing copy matters more than a load that may never be needed, and the counters' repair is still to come.
+        if (state.topology().roster().nodes().stream().noneMatch(node -> nodeReports.gone(node.id()))) {
+            reserves.keepIn(pool.forecast());
+        }
+        shards.replaceAll(shard -> mayMove(shard) && shard.rescue() == null ? relieve(shard, mover, reserves) : shard);
+        shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
+        spreadLeaders(shards);
+        return List.copyOf(shards);
+    }
+
+    /** A node goes on reporting a copy for a moment after its move has ended. */
+    private void releaseMovedCopies(List<LedgerShard> shards) {
+        Map<Integer, Placement> placements =
+                shards.stream().collect(Collectors.toMap(LedgerShard::id, LedgerShard::placement));
+        for (NodeAddress node : pool.forShards()) {
+            nodeReports.report(node.id()).stream()
+                    .flatMap(report -> report.ledgers().stream())
+                    .filter(copy -> placements.containsKey(copy.shard())
+                            && !placements.get(copy.shard()).heldBy(node.id()))
+                    .forEach(copy -> pool.forecast().release(node.id(), copy.bytes()));
+        }
+    }
+
+    /** A node that has just started, or has just been told to load, reports room that its own copies will take. */
+    private void promiseWhatIsLoading(LedgerShard shard, Cargo cargo) {
+        for (String node : shard.placement().members()) {
+            if (!shard.isOnlyStoredBy(node)) {
+                pool.forecast().promise(List.of(node), cargo.bytes() - nodeReports.ledgerBytes(node, shard));
+            }
+        }
+    }
+
+    private boolean mayMove(LedgerShard shard) {
+        return nodeReports.isLed(shard) && shard.splitChild() == 0;
+    }
+
+    /** Moving a storing copy frees no memory, so one moves only if its node could not load it. */
+    private LedgerShard relieve(LedgerShard shard, Mover mover, LoadReserves reserves) {
+        return shard.placement().target().stream()
+                .filter(node -> shard.isOnlyStoredBy(node)
+                        ? reserves.isLackedBy(node)
+                        : pool.forecast().staysNearlyFull(node))
+                .min(Comparator.comparing(shard::isOnlyStoredBy))
+                .map(from -> shard.with(mover.relieve(shard.placement(), from, cargo(shard))))
+                .orElse(shard);
+    }
+
+    private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
+        if (hasSplit(shard, nodeReports)) {
+            return shard.halves();
+        }
+        if (awaitsSurvivor(shard, nodeReports)) {
+            return List.of(shard);
+        }
+        List<String> committed = nodeReports.copiesOf(shard).stream()
+                .filter(LedgerCopy::leader)
+                .findFirst()
+                .map(LedgerCopy::members)
+                .orElse(List.of());
+        Placement placement = settleGroup(shard.placement(), committed, mover, cargo(shard));
+        boolean whole = !placement.moving() && placement.members().size() >= pool.copies();
+        LedgerShard settled = shard.with(placement);
+        return List.of(whole ? settled.withRescueEnded() : settled);
+    }
+
+    /** Neither a split nor a small cluster may end a rescue's order before its survivor has obeyed it and passed its check. */
+    private static boolean awaitsSurvivor(LedgerShard shard, NodeReports nodeReports) {
+        return shard.leftToSurvivor() && !nodeReports.isLed(shard);
+    }
+
+    private static boolean hasSplit(LedgerShard shard, NodeReports nodeReports) {
+        return shard.splitChild() != 0
+                && !awaitsSurvivor(shard, nodeReports)
+                && nodeReports.copiesOf(shard).stream()
+                        .anyMatch(copy -> copy.children().contains(shard.splitChild()));
+    }
+
+    /**
+     * Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. Either way, the
+     * group may have left out a silent member.
+     */
+    private static Placement settleGroup(Placement placement, List<String> committed, Mover mover, Cargo cargo) {
+        if (committed.isEmpty()) {
+            return placement;
+        }
+        if (placement.moving()
+                && placement.target().containsAll(committed)
+                && committed.containsAll(placement.arriving())) {
+            return Placement.on(placement.target());
+        }
+        return mover.stuck(placement, cargo) && placement.members().containsAll(committed)
+                ? Placement.on(placement.members())
+                : placement;
+    }
+
+    /** Whole shards move first. That relieves the old nodes at once, and keeps hundreds of children off them. */
+    private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
+        Cargo cargo = cargo(shard);
+        Optional<Placement> evener = mover.balance(shard.placement(), cargo);
+        if (evener.isPresent()) {
+            return shard.with(evener.get());
+        }
+        List<String> members = shard.placement().members();
+        // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
+        if (cargo.weight() * pool.forShards().size() <= widestShare() + Loads.TOLERANCE
+                || splitting >= MOST_SPLITS
+                // No minute ends on an abandoned day, and a shard that waits to split cannot move.
+                || state.awaitsResumption()
+                || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.neededBytes()))) {
+            return shard;
+        }
+        splitting++;
+        pool.forecast().promise(members, cargo.neededBytes() / 2);
+        return shard.splittingOff(nextLedgerId++);
+    }
+
+    private double widestShare() {
+        Topology topology = state.topology();
+        return topology.ledgers().size() == topology.origin().shards().size() ? WIDEST_FIRST_SHARE : WIDEST_SHARE;
+    }
+
+    private void spreadLeaders(List<LedgerShard> shards) {
+        Loads led = new Loads(pool.forShards());
+        shards.forEach(shard -> led.add(shard.placement().target().getFirst(), Placements.weight(shard)));
+        shards.replaceAll(shard -> {
+            List<String> members = shard.placement().target();
+            List<String> idlestFirst =
+                    members.stream().sorted(Comparator.comparingDouble(led::of)).toList();
+            double weight = Placements.weight(shard);
+            // While it straddles two cells, the order of its copies says which it is bound for.
+            if (!healthy(shard)
+                    || pool.cells().straddles(shard.placement())
+                    || led.of(members.getFirst()) - led.of(idlestFirst.getFirst()) <= weight + Loads.TOLERANCE) {
+                return shard;
+            }
+            led.add(members.getFirst(), -weight);
+            led.add(idlestFirst.getFirst(), weight);
+            return shard.with(Placement.on(idlestFirst));
+        });
+    }
+
+    private boolean healthy(LedgerShard shard) {
+        return !shard.placement().moving()
+                && shard.splitChild() == 0
+                && shard.rescue() == null
+                && nodeReports.isLed(shard)
+                && shard.placement().members().stream()
+                        .allMatch(node -> !pool.isUnwanted(node)
+                                && nodeReports
+                                        .ledger(node, shard.id())
+                                        .filter(LedgerCopy::ready)
+                                        .isPresent());
+    }
+}

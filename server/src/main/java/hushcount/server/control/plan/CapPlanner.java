@@ -1,0 +1,114 @@
+package hushcount.server.control.plan;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.privacy.Activity;
+import hushcount.privacy.CapChooser;
+import hushcount.privacy.CapChooser.Yesterday;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.store.MemoryShares;
+import hushcount.server.view.Day;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Roster;
+import hushcount.server.view.View;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the {@link CapChooser} what it needs for the next plan: the day before's published activity, read from the
+ * counters as any count is, and the nodes' configured memory. One for each term, on its thread. It never blocks.
+ */
+public final class CapPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(CapPlanner.class);
+
+    /** A day that the cluster joined later than this says only how heavy its listeners are at least. */
+    private static final int LATEST_START_OF_WHOLE_DAY = 6 * 60;
+
+    private final Environment env;
+    private final CounterReader counters;
+    private final NodeReports nodeReports;
+    private final PlanPatience patience;
+    private @Nullable CompletableFuture<Activity> asked;
+
+    public CapPlanner(Environment env, CounterReader counters, NodeReports nodeReports) {
+        this.env = env;
+        patience = new PlanPatience(env);
+        this.counters = counters;
+        this.nodeReports = nodeReports;
+    }
+
+    /** The parameters of the first day that has no plan; empty while it is worth asking again. */
+    public Optional<Parameters> next(ControllerState state, long nowMillis) {
+        Parameters settings = state.policy().settings().privacy().upgraded();
+        List<Day> days = state.schedule().days();
+        Yesterday yesterday = null;
+        if (settings.caps().selfSet()
+                && !days.isEmpty()
+                && capsOf(days.getLast()).selfSet()) {
+            Day day = days.getLast();
+            Activity activity = null;
+            if (!patience.wasSkipped(day.number())) {
+                View.Standing standing = state.view().standing(PlanPatience.releaseOf(day.number()));
+                if (patience.await(state, day.number())) {
+                    asked = null;
+                }
+                activity = standing instanceof View.Published published ? lookUp(state, published) : null;
+                boolean coming = standing instanceof View.Published || standing == View.Unreadable.NOT_YET;
+                if (activity == null && coming) {
+                    if (patience.timesSpent(state, nowMillis) == 0) {
+                        return Optional.empty();
+                    }
+                    LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
+                }
+            }
+            boolean whole = Minutes.ofDay(day.firstMinute()) <= LATEST_START_OF_WHOLE_DAY;
+            yesterday = new Yesterday(capsOf(day), activity, whole);
+        }
+        patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);
+        return Optional.of(CapChooser.choose(settings, yesterday, memory(state)));
+    }
+
+    /** Null until the counters have answered. */
+    private @Nullable Activity lookUp(ControllerState state, View.Published published) {
+        if ((asked == null || asked.isCompletedExceptionally()) && patience.takeTry()) {
+            int[] minute = {PlanPatience.releaseOf(published.day().number())};
+            asked = counters.lookUp(state.topology(), published, Activity.keys(), minute)
+                    .thenApply(levels -> Activity.published(
+                            published.day().plan().calibration(),
+                            levels.stream().map(level -> level.count(0)).toList()));
+        }
+        return asked != null && asked.state() == Future.State.SUCCESS ? asked.resultNow() : null;
+    }
+
+    /** Shards are spread evenly, so the smallest node counts for all. A node that is silent may be this one's size. */
+    private CapChooser.Memory memory(ControllerState state) {
+        Roster roster = state.topology().roster();
+        List<Long> holders = roster.withoutSpared(roster.nodes()).stream()
+                .map(node -> nodeReports
+                        .report(node.id())
+                        .map(report -> report.memory().shareBytes())
+                        .orElseGet(env::memoryBytes))
+                .toList();
+        long smallest = holders.stream().min(Long::compare).orElse(0L);
+        int copies = Math.min(
+                LedgerShard.DECIDING_COPIES,
+                state.topology().ledgers().getFirst().placement().target().size());
+        return new CapChooser.Memory(
+                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies, ListenerBytes::atMost);
+    }
+
+    private static Caps capsOf(Day day) {
+        return day.plan().calibration().parameters().caps();
+    }
+}

@@ -1,0 +1,176 @@
+package hushcount.server.control.plan;
+
+import hushcount.env.Environment;
+import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Parameters;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.KnownKeysFile;
+import hushcount.server.catalogue.SharedFiles;
+import hushcount.server.control.plan.KnownKeysPlanner.Choice;
+import hushcount.server.control.quorum.Quorum;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Page;
+import hushcount.server.view.HeapLender;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Writes a day's {@link KnownKeys} to a shared file. They come from the day before's release of 22:55, read as an analyst
+ * would, and from the catalogue. A draft takes much heap, so a node makes one at a time, whatever the term.
+ */
+public final class KnownKeysDrafter {
+    /** A release date is a local one, and most releases have had their rise a few days after it. */
+    private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
+
+    private final Environment env;
+    private final KeyHasher hasher;
+    private final CounterReader counters;
+    private final SharedFiles files;
+    private final HeapLender heap;
+    private CompletableFuture<Choice> newest = CompletableFuture.completedFuture(Choice.NONE);
+    private CompletableFuture<Choice> written = newest;
+
+    public KnownKeysDrafter(
+            Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files, HeapLender heap) {
+        this.env = env;
+        this.hasher = hasher;
+        this.counters = counters;
+        this.files = files;
+        this.heap = heap;
+    }
+
+    /** On the controller's thread. It stops the draft before, and begins once that has let go. Cancelling stops it too. */
+    CompletableFuture<Choice> draft(View view, Parameters parameters, int day, View.Standing before) {
+        CompletableFuture<Choice> result = new CompletableFuture<>();
+        newest.cancel(false);
+        newest = result;
+        Draft draft = new Draft(view, parameters, day, result);
+        written = written.handleAsync((_, _) -> draft.write(before), env::spawn);
+        var _ = written.thenCompose(draft::share).whenComplete((choice, failure) -> {
+            if (failure == null) {
+                result.complete(choice);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
+    }
+
+    private static List<String> firstThatFit(Stream<String> items) {
+        long[] characters = {0};
+        return items.takeWhile(item -> (characters[0] += item.length()) <= KnownKeys.MOST_CHARACTERS_IN_SET)
+                .limit(KnownKeys.MOST_IN_SET)
+                .toList();
+    }
+
+    private final class Draft {
+        private final View view;
+        private final Parameters parameters;
+        private final int day;
+        private final Future<Choice> result;
+
+        Draft(View view, Parameters parameters, int day, Future<Choice> result) {
+            this.view = view;
+            this.parameters = parameters;
+            this.day = day;
+            this.result = result;
+        }
+
+        Choice write(View.Standing before) {
+            requireWanted();
+            try (HeapLender.Loan _ = heap.lend(KnownKeys.MOST_HEAP_BYTES)) {
+                requireWanted();
+                return choose(before);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CompletionException(e);
+            }
+        }
+
+        private Choice choose(View.Standing before) throws IOException {
+            Catalogue catalogue = Catalogue.of(view, files)
+                    .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
+            boolean fits = parameters.fields().contains(catalogue.field());
+            KnownKeys known = new KnownKeys(
+                    parameters, fits ? catalogue.field() : parameters.fields().getFirst());
+            if (before instanceof View.Published published) {
+                IntStream.range(0, published.day().plan().calibration().floors().size())
+                        .forEach(keyIndex -> readListed(published, keyIndex, known));
+            }
+            List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
+                    .filter(_ -> fits)
+                    .flatMap(ahead -> catalogue.itemsWith(Map.of(
+                            Catalogue.RELEASED,
+                            LocalDate.ofEpochDay((long) day + ahead).toString()))));
+            List<String> all = fits
+                            && catalogue.rows() <= KnownKeys.MOST_IN_SET
+                            && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
+                    ? catalogue.items().toList()
+                    : List.of();
+            return save(known, releases, all);
+        }
+
+        private void readListed(View.Published before, int keyIndex, KnownKeys known) {
+            int minute = PlanPatience.releaseOf(day - 1);
+            Page page = null;
+            do {
+                requireWanted();
+                byte[] after = page == null ? new byte[0] : page.next();
+                page = counters.listed(view.topology(), before, minute, KeyFilter.all(keyIndex), after)
+                        .join();
+                page.rows().forEach(row -> known.addListed(before.day().plan().calibration(), row.key(), row.count()));
+            } while (!page.last());
+        }
+
+        private Choice save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
+            Path path = files.draft();
+            try {
+                try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
+                    known.choose(releases, all, (key, deviations) -> {
+                        requireWanted();
+                        file.add(hasher.hash(key), key, deviations);
+                    });
+                    if (file.isEmpty()) {
+                        return Choice.NONE;
+                    }
+                }
+                return new Choice(files.add(path), known.preferred(releases));
+            } finally {
+                Files.deleteIfExists(path);
+            }
+        }
+
+        CompletableFuture<Choice> share(Choice choice) {
+            requireWanted();
+            String file = choice.file();
+            return file == null
+                    ? CompletableFuture.completedFuture(choice)
+                    : Quorum.of(
+                                    view.topology().roster().controller().members(),
+                                    node -> files.copyTo(node, file, SharedFiles.Need.RELEASES))
+                            .thenApply(_ -> choice);
+        }
+
+        private void requireWanted() {
+            if (result.isCancelled()) {
+                throw new CancellationException();
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package hushcount.server.control.plan;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.Day;
+import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.View;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the next plan's {@link KnownKeys} are drafted, and how long the plan waits for them. One for each term, on its thread. It never blocks.
+ */
+public final class KnownKeysPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
+
+    /** @param file null if the day has no known keys */
+    public record Choice(@Nullable String file, @Nullable PreferredKeys preferred) {
+        static final Choice NONE = new Choice(null, null);
+    }
+
+    /** All that a draft is made from. */
+    private record Order(
+            int day,
+            List<KeySpec> keys,
+            boolean prefers,
+            @Nullable StoredCatalogue catalogue) {}
+
+    private final KnownKeysDrafter drafter;
+    private final PlanPatience patience;
+    private @Nullable Order order;
+    private @Nullable CompletableFuture<Choice> draft;
+
+    public KnownKeysPlanner(Environment env, KnownKeysDrafter drafter) {
+        patience = new PlanPatience(env);
+        this.drafter = drafter;
+    }
+
+    /** For the first day that has no plan; empty while it is worth asking again. */
+    public Optional<Choice> next(ControllerState state, long nowMillis) {
+        Parameters parameters = state.policy().settings().privacy();
+        int day = Calendar.firstUnfrozenDay(state);
+        patience.noteUnplanned(day, nowMillis);
+        Optional<Choice> choice =
+                KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
+        if (choice.isPresent()) {
+            stopDraft();
+        }
+        return choice;
+    }
+
+    private Optional<Choice> choose(ControllerState state, Parameters parameters, int day, long nowMillis) {
+        int minute = PlanPatience.releaseOf(day - 1);
+        View.Standing standing = mayHaveListed(state, day - 1) ? state.view().standing(minute) : View.Unreadable.NEVER;
+        StoredCatalogue catalogue = state.schedule().catalogue();
+        boolean coming = standing == View.Unreadable.NOT_YET;
+        if (!coming && !(standing instanceof View.Published) && catalogue == null) {
+            return Optional.of(Choice.NONE);
+        }
+        Order wanted = new Order(day, parameters.keys(), parameters.caps().prefersKnownKeys(), catalogue);
+        if (patience.await(state, day - 1) || !wanted.equals(order)) {
+            order = wanted;
+            stopDraft();
+            draft = null;
+        }
+        if (draft != null && draft.state() == Future.State.SUCCESS) {
+            return Optional.of(draft.resultNow());
+        }
+        boolean underWay = draft != null && !draft.isDone();
+        long spent = patience.timesSpent(state, nowMillis);
+        if (underWay ? spent >= 2 : spent >= 1 && (coming || draft != null)) {
+            LOG.warn(
+                    "{} has no known keys, so keys will be listed later than usual: {}",
+                    Minutes.formatDay(day),
+                    draft != null && draft.state() == Future.State.FAILED
+                            ? draft.exceptionNow().toString()
+                            : "the day before's release did not come in time");
+            return Optional.of(Choice.NONE);
+        }
+        if (!coming && (draft == null || (!underWay && patience.takeTry()))) {
+            draft = drafter.draft(state.view(), parameters, day, standing);
+        }
+        return Optional.empty();
+    }
+
+    private void stopDraft() {
+        if (draft != null) {
+            draft.cancel(false);
+        }
+    }
+
+    /** A day with neither events nor known keys lists nothing, so a clock that jumps need not wait for its releases. */
+    private boolean mayHaveListed(ControllerState state, int day) {
+        return state.schedule()
+                .day(day)
+                .map(Day::plan)
+                .filter(plan -> !patience.wasSkipped(day) || plan.knownKeys() != null)
+                .isPresent();
+    }
+}

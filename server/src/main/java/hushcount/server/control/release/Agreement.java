@@ -1,0 +1,170 @@
+package hushcount.server.control.release;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Publication;
+import hushcount.server.view.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** Decides from the counters' reports which minute may be published. */
+public final class Agreement {
+    /** A copy's account of a minute. */
+    public record Claim(long digest, long history, long sum) {}
+
+    private Agreement() {}
+
+    /**
+     * The furthest minute of the open day up to which every shard has agreeing copies, all from one ledger history, that
+     * have counted just the rows that the ledgers made.
+     */
+    static Optional<Publication> next(ControllerState state, NodeReports nodeReports) {
+        int first = state.progress().nextMinute();
+        int last = Math.min(
+                Minutes.lastOf(Minutes.day(first)), first + state.progress().mostMinutesAtOnce() - 1);
+        Optional<Publication> furthest = Optional.empty();
+        for (int minute = first; minute <= last; minute++) {
+            List<Claim> claims = ofAllShards(state, nodeReports, minute);
+            if (claims.isEmpty()
+                    || mixHistories(claims)
+                    || !new LedgerSums(state.topology(), nodeReports)
+                            .of(minute)
+                            .equals(OptionalLong.of(sumOf(claims)))) {
+                break;
+            }
+            furthest = Optional.of(
+                    new Publication(minute, claims.stream().map(Claim::digest).toList()));
+        }
+        return furthest;
+    }
+
+    /** Each counter shard's agreed claim; none unless all have one. */
+    public static List<Claim> ofAllShards(ControllerState state, NodeReports nodeReports, int minute) {
+        Topology topology = state.topology();
+        List<Claim> claims = new ArrayList<>();
+        for (int shard = 0, shards = state.view().openCounterShards(); shard < shards; shard++) {
+            Optional<Claim> claim = agreed(nodeReports.counterCopies(topology, shard), quorum(topology, shard), minute);
+            if (claim.isEmpty()) {
+                return List.of();
+            }
+            claims.add(claim.get());
+        }
+        return claims;
+    }
+
+    /** Whether a quorum of a shard's copies have a publication on disk. */
+    public static boolean isSaved(Topology topology, NodeReports nodeReports, Publication agreed, int shard) {
+        List<CounterCopy> savers = nodeReports.counterCopies(topology, shard).stream()
+                .filter(copy -> copy.durableMinute() >= agreed.minute())
+                .toList();
+        return claims(savers, agreed.minute()).stream()
+                        .filter(claim -> claim.digest() == agreed.digests().get(shard))
+                        .count()
+                >= quorum(topology, shard);
+    }
+
+    public static boolean mixHistories(List<Claim> claims) {
+        return claims.stream().map(Claim::history).distinct().count() > 1;
+    }
+
+    private static long sumOf(List<Claim> claims) {
+        return claims.stream().mapToLong(Claim::sum).sum();
+    }
+
+    /** Two copies must agree, unless the cluster has one node. */
+    public static int quorum(Topology topology, int shard) {
+        Placement placement = topology.counters().get(shard);
+        return Math.min(
+                2, Math.min(placement.members().size(), placement.target().size()));
+    }
+
+    public static List<Claim> claims(List<CounterCopy> copies, int minute) {
+        List<Claim> claims = new ArrayList<>();
+        for (CounterCopy copy : copies) {
+            int index = minute - copy.firstMinute();
+            if (index >= 0 && index < copy.digests().size()) {
+                claims.add(new Claim(
+                        copy.digests().get(index),
+                        copy.histories().get(index),
+                        copy.sums().get(index)));
+            }
+        }
+        return claims;
+    }
+
+    public static Optional<Claim> agreed(List<CounterCopy> copies, int quorum, int minute) {
+        List<Claim> claims = claims(copies, minute);
+        List<Claim> backed = claims.stream()
+                .filter(claim -> Collections.frequency(claims, claim) >= quorum)
+                .distinct()
+                .toList();
+        return backed.size() == 1 ? Optional.of(backed.getFirst()) : Optional.empty();
+    }
+
+    /**
+     * The minute up to which ledgers may drop their rows. A copy that is gone, broken or stuck does not hold it back, as long
+     * as a quorum of others have the rows on disk; such a copy will be rebuilt from them.
+     */
+    public static int durableMinute(ControllerState state, NodeReports nodeReports) {
+        Topology topology = state.topology();
+        int known = state.progress().durableMinute();
+        int durable = state.progress().nextMinute() - 1;
+        for (int shard = 0; shard < topology.counters().size(); shard++) {
+            List<String> awaited = awaitedSavers(topology, shard, nodeReports);
+            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard, awaited);
+            List<CounterCopy> sound =
+                    copies.stream().filter(copy -> copy.trouble() == null).toList();
+            if (copies.size() < awaited.size() || sound.size() < quorum(topology, shard)) {
+                return known;
+            }
+            for (CounterCopy copy : sound) {
+                durable = Math.min(durable, copy.durableMinute());
+            }
+        }
+        return Math.max(known, durable);
+    }
+
+    private static List<String> awaitedSavers(Topology topology, int shard, NodeReports nodeReports) {
+        return topology.counters().get(shard).holders().stream()
+                .filter(node -> !nodeReports.savesNothing(node, shard))
+                .toList();
+    }
+
+    /** Whether some counter shard has the newest release on no disk yet, and a copy is, or may be, on its way there. */
+    public static boolean isSaving(ControllerState state, NodeReports nodeReports) {
+        Topology topology = state.topology();
+        Publication published = state.progress().published();
+        if (published == null || published.minute() < topology.origin().firstMinute()) {
+            return false;
+        }
+        boolean canReplay = topology.ledgers().stream()
+                .allMatch(shard -> nodeReports.mayBeStarting(shard)
+                        || nodeReports.copiesOf(shard).stream()
+                                .anyMatch(copy -> copy.sealedMinute() >= published.minute()));
+        return IntStream.range(0, topology.counters().size()).anyMatch(shard -> {
+            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
+            return copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
+                    && (topology.counters().get(shard).holders().stream()
+                                    .anyMatch(
+                                            node -> nodeReports.isAwaited(node) || isLoading(node, shard, nodeReports))
+                            || copies.stream()
+                                    .anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
+        });
+    }
+
+    /** A copy follows no origin until it has read its checkpoint, and so shows nothing of what it holds. */
+    private static boolean isLoading(String node, int shard, NodeReports nodeReports) {
+        return !nodeReports.gone(node)
+                && nodeReports
+                        .counter(node, shard)
+                        .filter(copy -> copy.origin() == 0 && copy.trouble() == null)
+                        .isPresent();
+    }
+}

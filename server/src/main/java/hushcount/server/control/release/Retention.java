@@ -1,0 +1,59 @@
+package hushcount.server.control.release;
+
+import hushcount.formats.Minutes;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.Day;
+import hushcount.server.view.Schedule;
+import java.util.Optional;
+
+/**
+ * How a closed day goes, in two steps. It expires, and so can no longer be read, with the release that passes a midnight. It is
+ * erased once no counter needs its file to know where it stands in the ledgers.
+ */
+public final class Retention {
+    private static final int FOR_EVER = 0;
+
+    private Retention() {}
+
+    /** At the midnight that begins the open day. A shorter retention waits for a plan that has it; a longer one does not. */
+    static ControllerState expire(ControllerState state) {
+        Schedule old = state.schedule();
+        int today = Minutes.day(state.progress().nextMinute());
+        int ordered = state.policy().settings().retentionDays();
+        int planned = old.day(today).map(Day::retentionDays).orElse(ordered);
+        int firstRetained = today - Math.max(ordered, planned);
+        return ordered == FOR_EVER || planned == FOR_EVER || firstRetained <= old.firstRetainedDay()
+                ? state
+                : state.with(old.retainingFrom(firstRetained));
+    }
+
+    /**
+     * Whether a day may come back from a backup. What has expired here says nothing: a cluster that was created again or rolled
+     * back has gone by other settings than the restored ones.
+     */
+    public static boolean admits(ControllerState state, int day) {
+        Schedule schedule = state.schedule();
+        return day >= firstAdmittedDay(state)
+                || (day >= schedule.firstRetainedDay()
+                        && schedule.day(day).map(Day::closing).isPresent());
+    }
+
+    public static int firstAdmittedDay(ControllerState state) {
+        int today = Minutes.day(state.progress().nextMinute()) - (state.awaitsResumption() ? 1 : 0);
+        int ordered = state.policy().settings().retentionDays();
+        return ordered == FOR_EVER ? 0 : today - ordered;
+    }
+
+    /** Drops the plans and secrets of expired days, upon which the counters delete their files. */
+    public static Optional<ControllerState> erase(ControllerState state, NodeReports nodeReports) {
+        Schedule old = state.schedule();
+        if (old.firstStoredDay() == old.firstRetainedDay() || state.progress().halted()) {
+            return Optional.empty();
+        }
+        int firstNeeded = Math.min(old.firstRetainedDay(), Minutes.day(Agreement.durableMinute(state, nodeReports)));
+        return firstNeeded > old.firstStoredDay()
+                ? Optional.of(state.with(old.withoutDaysBefore(firstNeeded)))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,312 @@
+package hushcount.server.control.reports;
+
+import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from the nodes, and how long ago. Times are milliseconds on any steady clock. */
+public final class NodeReports {
+    /** A restart, even with a full day's state, fits in this; after it a node's copies are rebuilt elsewhere. */
+    public static final long GONE_AFTER_MILLIS = 60_000;
+
+    /** Long enough for restarted nodes to report, and for their ledgers to pass the gate and elect leaders. */
+    private static final long RESTART_MILLIS = 20_000;
+
+    /** A node may have renewed its lease until its next heartbeat was due, and clocks differ in pace. */
+    private static final long LEASE_OUT_AFTER_MILLIS = ClusterView.LEASE.toMillis() + 5000;
+
+    private record Heard(
+            NodeReport report,
+            long seenVersion,
+            long atMillis,
+            Map<Integer, LedgerCopy> ledgers,
+            Map<Integer, CounterCopy> counters) {}
+
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Long> awaitedSince = new HashMap<>();
+    private final Map<Integer, Long> ledAtMillis = new HashMap<>();
+    /** For each node that has a ledger copy out of service, since when it has had one. */
+    private final Map<String, Long> troubledSince = new HashMap<>();
+
+    private final Stragglers stragglers = new Stragglers();
+
+    private final SlowNewcomers slowNewcomers = new SlowNewcomers();
+    private final CounterDuties counterDuties = new CounterDuties();
+    private List<String> doubted = List.of();
+    private long nowMillis;
+    private long silentAfterMillis;
+
+    /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second up to 200 nodes, and 200 from 800. */
+    public static Duration heartbeat(int nodes) {
+        return Duration.ofMillis(Math.clamp(20L * nodes, 1000, 4000));
+    }
+
+    public void advance(long millis, Roster roster) {
+        nowMillis = millis;
+        silentAfterMillis = 3 * heartbeat(roster.nodes().size()).toMillis();
+        roster.nodes().forEach(node -> awaitedSince.putIfAbsent(node.id(), millis));
+        if (awaitedSince.size() > roster.nodes().size()) {
+            awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
+            heard.keySet().retainAll(awaitedSince.keySet());
+            troubledSince.keySet().retainAll(awaitedSince.keySet());
+        }
+    }
+
+    /**
+     * Returns whether the report says anything new.
+     *
+     * @param seenVersion it was made under this view or a newer one
+     */
+    public boolean hear(NodeReport report, long seenVersion) {
+        boolean news = report(report.node()).filter(report::equals).isEmpty();
+        if (awaitedSince.containsKey(report.node())) {
+            report.ledgers().stream()
+                    .filter(LedgerCopy::leader)
+                    .forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
+            if (report.ledgers().stream().anyMatch(NodeReports::isOutOfService)) {
+                troubledSince.putIfAbsent(report.node(), nowMillis);
+            } else {
+                troubledSince.remove(report.node());
+            }
+            stragglers.hear(report, nowMillis);
+            heard.put(
+                    report.node(),
+                    new Heard(
+                            report,
+                            seenVersion,
+                            nowMillis,
+                            report.ledgers().stream().collect(Collectors.toMap(LedgerCopy::shard, copy -> copy)),
+                            report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
+        }
+        return news;
+    }
+
+    /** After a rescue, digests that were reported before it may come from rows that are lost. */
+    public void forgetCounters() {
+        heard.replaceAll((_, last) -> new Heard(
+                last.report().withoutCounters(), last.seenVersion(), last.atMillis(), last.ledgers(), Map.of()));
+    }
+
+    /** Notes the nodes whose witnesses cannot vouch, when that leaves too few. */
+    public void doubt(List<String> nodes) {
+        doubted = nodes;
+    }
+
+    public boolean isDoubted(String node) {
+        return doubted.contains(node);
+    }
+
+    /** The node's report, if it is recent. */
+    public Optional<NodeReport> report(String node) {
+        return recent(node).map(Heard::report);
+    }
+
+    public boolean up(String node) {
+        return recent(node).isPresent();
+    }
+
+    /** Whether a node is not up, although it has had the time to report to this leader. */
+    public boolean isSilent(String node) {
+        return !up(node) && (!awaitedSince.containsKey(node) || hasLasted(awaitedSince.get(node)));
+    }
+
+    /** Whether a node's copy is stopped or gated, and not just for a moment. */
+    public boolean isBroken(String node, LedgerShard shard) {
+        return hasLasted(troubledSince.getOrDefault(node, nowMillis))
+                && ledger(node, shard.id()).filter(NodeReports::isOutOfService).isPresent();
+    }
+
+    /** Whether a node's copy waits for memory, and not just for a moment. */
+    public boolean isPutOff(String node, LedgerShard shard) {
+        return isBroken(node, shard)
+                && ledger(node, shard.id())
+                        .filter(copy -> LedgerCopy.PUT_OFF.equals(copy.trouble()))
+                        .isPresent();
+    }
+
+    /** Whether a node has been of no use for a minute: it was silent, or its disk completed no write. */
+    public boolean gone(String node) {
+        return silentMillis(node) > GONE_AFTER_MILLIS
+                || report(node).filter(NodeReport::diskFailed).isPresent();
+    }
+
+    /** Whether a node's counter copy is beyond waiting for. */
+    public boolean savesNothing(String node, int counterShard) {
+        return gone(node) || stragglers.includes(node, counterShard, nowMillis);
+    }
+
+    public void watchMoves(View view) {
+        slowNewcomers.watch(view.topology(), this::isLed, this::lacksDiskForCounts, nowMillis);
+        counterDuties.watch(view);
+    }
+
+    /** Whether a node has lately failed to finish a move. */
+    public boolean isSlowNewcomer(String node) {
+        return slowNewcomers.includes(node, nowMillis);
+    }
+
+    /** Whether that was for lack of room on its disk. */
+    public boolean isPassedOverForDisk(String node) {
+        return slowNewcomers.includesForDisk(node, nowMillis);
+    }
+
+    public boolean lacksDiskForCounts(String node) {
+        return report(node).stream()
+                .flatMap(report -> report.counters().stream())
+                .anyMatch(CounterCopy::lacksDisk);
+    }
+
+    /** Whether a shard's leader has left a member out of the group, which therefore gets no entries. */
+    public boolean isLeftOut(String node, LedgerShard shard) {
+        return shard.placement().members().contains(node)
+                && copiesOf(shard).stream()
+                        .anyMatch(copy -> copy.leader()
+                                && !copy.members().isEmpty()
+                                && !copy.members().contains(node));
+    }
+
+    /** Whether enough of a shard's nodes to commit by themselves are silent, and one may still hold its lease. */
+    public boolean mayAcknowledgeUnheard(LedgerShard shard) {
+        Placement placement = shard.placement();
+        List<String> silent =
+                placement.holders().stream().filter(node -> !up(node)).toList();
+        return 2 * silent.size()
+                        > Math.min(
+                                placement.members().size(), placement.target().size())
+                && silent.stream().anyMatch(this::mayOnlyPause);
+    }
+
+    /** Whether a node is not up, but has been silent for less than its lease lasts. */
+    public boolean mayOnlyPause(String node) {
+        return !up(node) && silentMillis(node) <= LEASE_OUT_AFTER_MILLIS;
+    }
+
+    /** Whether a node's copy was named as the survivor, and lacks part of what was published. */
+    public boolean hasFailedAsSurvivor(String node, LedgerShard shard) {
+        return ledger(node, shard.id())
+                .filter(copy -> LedgerShard.Rescue.FAILED.equals(copy.trouble()))
+                .isPresent();
+    }
+
+    public Optional<LedgerCopy> ledger(String node, int shard) {
+        return recent(node).map(last -> last.ledgers().get(shard));
+    }
+
+    /** The memory that a node's copy takes; 0 if that is unknown. */
+    public long ledgerBytes(String node, LedgerShard shard) {
+        return ledger(node, shard.id()).map(LedgerCopy::bytes).orElse(0L);
+    }
+
+    public Optional<CounterCopy> counter(String node, int shard) {
+        return recent(node).map(last -> last.counters().get(shard));
+    }
+
+    /** The same, if the node knew the shard's present holders and days. Only on such a report may a copy be dropped. */
+    public Optional<CounterCopy> informedCounter(String node, int shard) {
+        return recent(node)
+                .filter(last -> counterDuties.areKnownAt(last.seenVersion(), shard))
+                .map(last -> last.counters().get(shard));
+    }
+
+    public List<LedgerCopy> copiesOf(LedgerShard shard) {
+        return shard.placement().holders().stream()
+                .flatMap(node -> ledger(node, shard.id()).stream())
+                .toList();
+    }
+
+    /** A leader that has lost its majority takes a moment to notice, and a survivor may still lead the group that was written off. */
+    public boolean isLed(LedgerShard shard) {
+        return copiesOf(shard).stream()
+                        .anyMatch(copy -> copy.leader()
+                                && (!shard.leftToSurvivor() || copy.members().size() == 1))
+                && hasMajorityUp(shard);
+    }
+
+    public boolean hasMajorityUp(LedgerShard shard) {
+        List<String> members = shard.placement().members();
+        return 2 * members.stream().filter(this::up).count() > members.size();
+    }
+
+    /** Whether a shard without a leader may only be restarting, so that its copies' reports do not show all it holds. */
+    public boolean mayBeStarting(LedgerShard shard) {
+        return !isLed(shard)
+                && shard.placement().holders().stream()
+                        .anyMatch(node -> isRecent(ledAtMillis.getOrDefault(shard.id(), awaitedSince.get(node))));
+    }
+
+    /** Whether a node has not reported to this leader, and has had little time to. */
+    public boolean isAwaited(String node) {
+        return !heard.containsKey(node) && isRecent(awaitedSince.get(node));
+    }
+
+    /** The copies of a counter shard that follow the topology's origin. */
+    public List<CounterCopy> counterCopies(Topology topology, int shard) {
+        return counterCopies(topology, shard, topology.counters().get(shard).holders());
+    }
+
+    /** The same, on these nodes. */
+    public List<CounterCopy> counterCopies(Topology topology, int shard, List<String> nodes) {
+        return nodes.stream()
+                .flatMap(node -> counter(node, shard).stream())
+                .filter(copy -> copy.origin() == topology.origin().firstMinute())
+                .toList();
+    }
+
+    /** Whether a node's copy is current, and lacks no closed day that another node could give it now. */
+    public boolean caughtUp(Topology topology, int shard, String node) {
+        return counter(node, shard)
+                .filter(copy -> copy.complete() || (copy.current() && lacksDaysEverywhere(topology, shard)))
+                .isPresent();
+    }
+
+    /** Whether the shard's copies that are up all lack the same closed days. */
+    public boolean lacksDaysEverywhere(Topology topology, int shard) {
+        // After a rollback, nodes report for a moment the shards that were added since.
+        if (shard >= topology.counters().size()) {
+            return false;
+        }
+        List<DayRuns> lacks = topology.counters().get(shard).holders().stream()
+                .flatMap(node -> counter(node, shard).stream())
+                .map(CounterCopy::lackedDays)
+                .distinct()
+                .toList();
+        return lacks.size() == 1 && !lacks.getFirst().equals(DayRuns.NONE);
+    }
+
+    private static boolean isOutOfService(LedgerCopy copy) {
+        return !copy.ready() && copy.trouble() != null;
+    }
+
+    private long silentMillis(String node) {
+        Heard last = heard.get(node);
+        Long awaited = awaitedSince.get(node);
+        // After a rollback, placements may name a node that has left the roster.
+        return awaited == null ? Long.MAX_VALUE : nowMillis - (last != null ? last.atMillis() : awaited);
+    }
+
+    private boolean hasLasted(long sinceMillis) {
+        return nowMillis - sinceMillis > silentAfterMillis;
+    }
+
+    private boolean isRecent(@Nullable Long millis) {
+        return millis != null && nowMillis - millis < RESTART_MILLIS;
+    }
+
+    private Optional<Heard> recent(String node) {
+        return Optional.ofNullable(heard.get(node)).filter(last -> nowMillis - last.atMillis() <= silentAfterMillis);
+    }
+}

@@ -1,0 +1,109 @@
+package hushcount.server.control.state;
+
+import hushcount.formats.Minutes;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * All that the controller's log builds up.
+ *
+ * @param audit the newest operator actions, oldest first
+ * @param savepoints they follow from the views, so the log does not carry them; none in stored formats 1 and 2
+ */
+public record ControllerState(View view, Policy policy, List<AuditEntry> audit, Savepoints savepoints) {
+    private static final int MOST_AUDIT_ENTRIES = 10_000;
+
+    public record AuditEntry(Instant time, String operator, String action) {}
+
+    public ControllerState {
+        savepoints = Objects.requireNonNullElse(savepoints, Savepoints.NONE).after(view.progress());
+    }
+
+    public ControllerState(View view, Policy policy, List<AuditEntry> audit) {
+        this(view, policy, audit, Savepoints.NONE);
+    }
+
+    public long version() {
+        return view.version();
+    }
+
+    public Topology topology() {
+        return view.topology();
+    }
+
+    public Schedule schedule() {
+        return view.schedule();
+    }
+
+    public Progress progress() {
+        return view.progress();
+    }
+
+    public ControllerState with(Topology topology) {
+        return new ControllerState(
+                new View(version() + 1, topology, schedule(), progress()), policy, audit, savepoints);
+    }
+
+    public ControllerState with(Schedule schedule) {
+        return new ControllerState(
+                new View(version() + 1, topology(), schedule, progress()), policy, audit, savepoints);
+    }
+
+    public ControllerState with(Progress progress) {
+        return new ControllerState(
+                new View(version() + 1, topology(), schedule(), progress), policy, audit, savepoints);
+    }
+
+    public ControllerState with(Policy changed) {
+        return new ControllerState(
+                new View(version() + 1, topology(), schedule(), progress()), changed, audit, savepoints);
+    }
+
+    /** The audit log with these entries in it, by their time. The version stays. */
+    public ControllerState withAudit(List<AuditEntry> more) {
+        List<AuditEntry> all = Stream.concat(more.stream(), audit.stream())
+                .sorted(Comparator.comparing(AuditEntry::time))
+                .toList();
+        return new ControllerState(view, policy, newest(all), savepoints);
+    }
+
+    /** The same for an action that was just taken. */
+    public ControllerState withAction(AuditEntry action) {
+        return new ControllerState(
+                view,
+                policy,
+                newest(Stream.concat(audit.stream(), Stream.of(action)).toList()),
+                savepoints);
+    }
+
+    /** Those of the entries that the audit log lacks. */
+    public List<AuditEntry> unaudited(List<AuditEntry> entries) {
+        Set<AuditEntry> known = Set.copyOf(audit);
+        return entries.stream().filter(entry -> !known.contains(entry)).toList();
+    }
+
+    private static List<AuditEntry> newest(List<AuditEntry> entries) {
+        return entries.stream()
+                .skip(Math.max(0, entries.size() - MOST_AUDIT_ENTRIES))
+                .toList();
+    }
+
+    /** Whether nothing waits for the node to come back. */
+    public boolean isGivenUp(String node) {
+        return policy.removed().contains(node) || topology().roster().node(node).isEmpty();
+    }
+
+    /** Whether nothing has been published since a day was abandoned. */
+    public boolean awaitsResumption() {
+        return Minutes.startMillis(progress().nextMinute())
+                == topology().origin().notBeforeMillis();
+    }
+}

@@ -1,0 +1,91 @@
+package hushcount.server.raft.log;
+
+import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileCopier;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the snapshot that a leader has offered, on a thread of its own. */
+public final class SnapshotFetcher {
+    public static final String KIND = "snapshot";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetcher.class);
+
+    private record Offered(String node, long index) {}
+
+    private record Refused(Offered offer, long bytes) {}
+
+    private final FileCopier copier;
+    private final long groupId;
+    private final ReplicaFiles files;
+    private final ReplicatedMachine machine;
+    private final AtomicReference<@Nullable Offered> offered = new AtomicReference<>();
+    private @Nullable Thread copying;
+    private volatile boolean arrived;
+    private volatile @Nullable Refused refused;
+
+    public SnapshotFetcher(FileCopier copier, long groupId, ReplicaFiles files, ReplicatedMachine machine) {
+        this.copier = copier;
+        this.groupId = groupId;
+        this.files = files;
+        this.machine = machine;
+    }
+
+    public void offer(String node, long index) {
+        offered.set(new Offered(node, index));
+    }
+
+    /** Starts a copy if one would help. Returns true, once, when a checked snapshot lies in the incoming directory. */
+    public boolean poll(long coveredIndex) {
+        if (copying != null) {
+            if (copying.isAlive()) {
+                return false;
+            }
+            copying = null;
+            return arrived;
+        }
+        Offered offer = offered.getAndSet(null);
+        if (offer != null && offer.index() > coveredIndex) {
+            arrived = false;
+            copying = Thread.ofPlatform()
+                    .daemon()
+                    .name("raft-" + groupId + "-fetch")
+                    .start(() -> fetch(offer));
+        }
+        return false;
+    }
+
+    public void cancel() throws InterruptedException {
+        if (copying != null) {
+            copying.interrupt();
+            copying.join();
+            copying = null;
+        }
+    }
+
+    private void fetch(Offered offer) {
+        try {
+            Directories.deleteTree(files.incoming());
+            long heldBytes = Directories.filesUnder(files.directory()).stream()
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+            // A lender that is asked again reads its whole snapshot, in case it has rotted.
+            Refused last = refused;
+            if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
+                copier.fetch(offer.node(), KIND, Long.toString(groupId), files.incoming(), bytes -> {
+                    refused = machine.mayCopy(bytes, heldBytes) ? null : new Refused(offer, bytes);
+                    return refused == null;
+                });
+                arrived = true;
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, offer.node(), e.toString());
+        } finally {
+            machine.copyEnded();
+        }
+    }
+}

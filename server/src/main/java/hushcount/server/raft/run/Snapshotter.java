@@ -1,0 +1,259 @@
+package hushcount.server.raft.run;
+
+import hushcount.env.Urgency;
+import hushcount.server.raft.Tuning;
+import hushcount.server.raft.log.EntryLog;
+import hushcount.server.raft.log.LogLimit;
+import hushcount.server.raft.log.ReplicaFiles;
+import hushcount.server.raft.log.SnapshotFacts;
+import hushcount.server.raft.log.SnapshotLabel;
+import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one replica's log short. Only the supervising thread calls {@link #step}. */
+public final class Snapshotter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
+    private static final long LEAST_GAIN_BYTES = 1 << 20;
+
+    private record Purge(long index, long dueNanos) {}
+
+    /** The room in which a snapshot did not fit. */
+    private record Shortage(long usableBytes, long atNanos) {}
+
+    private final ReplicaFiles files;
+    private final Tuning tuning;
+    private final Semaphore nodeTurn;
+    private final Counter written;
+    private volatile boolean requested;
+    private volatile boolean hurried;
+    private volatile boolean segmentMustClose;
+    /** Until a snapshot says so in its label. */
+    private final AtomicBoolean erasureRequested = new AtomicBoolean();
+    /** The last entry of the segment that was closed for an erasure, until a snapshot covers it. */
+    private long erasureIndex = Long.MAX_VALUE;
+
+    private volatile LogLimit limit = new LogLimit(0, 0, 1);
+    private volatile long measuredNanos;
+    private volatile long largestFileBytes;
+    private long notBeforeNanos = System.nanoTime();
+    private @Nullable Shortage shortage;
+    private final List<Purge> purges = new ArrayList<>();
+
+    /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
+    public Snapshotter(ReplicaFiles files, Tuning tuning, Semaphore nodeTurn, Counter written) {
+        this.files = files;
+        this.tuning = tuning;
+        this.nodeTurn = nodeTurn;
+        this.written = written;
+    }
+
+    /** How far the applied part of the log may grow before the next snapshot. */
+    long weightLimit() {
+        return limit.most();
+    }
+
+    /** Lowers the limit for the next snapshot. */
+    public void hurry() {
+        hurried = true;
+    }
+
+    public void request() {
+        requested = true;
+    }
+
+    /** Also gets rid of the entries in the open segment. */
+    public void requestErasure() {
+        segmentMustClose = true;
+        erasureRequested.set(true);
+        request();
+    }
+
+    public SnapshotFacts describe() {
+        SnapshotLabel label = files.snapshotLabel();
+        return new SnapshotFacts(label.index(), limit.snapshotBytes(), label.erasureIndex());
+    }
+
+    /** Whether so much log should give way to a snapshot of about that size. */
+    public boolean isDue(long logWeight, long snapshotBytes) {
+        long allowed = new LogLimit(snapshotBytes, limit.leastBytes(), limit.jitter())
+                .after(Duration.ofNanos(System.nanoTime() - measuredNanos));
+        return logWeight > (hurried ? allowed / 4 : allowed) && mayFit();
+    }
+
+    /** Sets how far the log may grow. The limit varies, so that a group's replicas do not all pause at once. */
+    public void measureSnapshot() throws IOException {
+        long bytes = 0;
+        largestFileBytes = 0;
+        if (files.snapshot().isPresent()) {
+            for (Path file : Directories.filesUnder(files.snapshot().get())) {
+                bytes += Files.size(file);
+                largestFileBytes = Math.max(largestFileBytes, Files.size(file));
+            }
+        }
+        limit = new LogLimit(
+                bytes, tuning.leastLogBytes(), ThreadLocalRandom.current().nextDouble(0.75, 1.25));
+        measuredNanos = System.nanoTime();
+    }
+
+    public void step(RatisRun run) throws IOException {
+        if (segmentMustClose) {
+            segmentMustClose = false;
+            erasureIndex = run.log().closeSegment();
+        }
+        if (run.driver().appliedIndex() >= erasureIndex) {
+            erasureIndex = Long.MAX_VALUE;
+            request();
+        }
+        if (System.nanoTime() < notBeforeNanos) {
+            return;
+        }
+        purgeWhatIsDue(run.log());
+        MachineDriver driver = run.driver();
+        long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
+        if ((requested || isDue(logWeight, limit.snapshotBytes()))
+                && !awaitsRoom()
+                && driver.appliedIndex() >= 0
+                && nodeTurn.tryAcquire()) {
+            // Applying waits for a snapshot that falls far behind it.
+            (run.isLeader() ? Urgency.VERDICT : Urgency.BULK).adopt();
+            try {
+                writeAsAsked(driver);
+            } finally {
+                Urgency.BULK.adopt();
+                nodeTurn.release();
+            }
+        }
+    }
+
+    /** Waits for the node's turn, and writes a snapshot whether one is due or not. */
+    public void writeNow(RatisRun run) throws IOException, InterruptedException {
+        nodeTurn.acquire();
+        try {
+            write(run.driver(), false);
+        } finally {
+            nodeTurn.release();
+        }
+    }
+
+    /** Replaces the snapshot and the applied part of the log from the machine's memory. The run can go on if this fails. */
+    public void replaceFiles(RatisRun run) throws IOException, InterruptedException {
+        run.log().closeSegment();
+        try {
+            writeNow(run);
+        } finally {
+            Directories.deleteTree(files.draft());
+        }
+        run.log().purgeThrough(Long.MAX_VALUE);
+    }
+
+    /** For a run that does not decide: shortens its log with another replica's snapshot of entries that it has passed. */
+    public void adopt(Path copied, RatisRun run) throws IOException {
+        files.adopt(copied);
+        hurried = false;
+        measureSnapshot();
+        run.log().purgeThrough(Long.MAX_VALUE);
+    }
+
+    /** Whether a snapshot taken now may leave entries that are to be erased, in a segment that goes on beyond it. */
+    private boolean isErasing() {
+        return segmentMustClose || erasureIndex != Long.MAX_VALUE;
+    }
+
+    /** One that cannot fit would fill the disk under every group. Small files are mostly links. */
+    public boolean mayFit() {
+        return usableBytes() > largestFileBytes * 3 / 2;
+    }
+
+    /** The state may shrink too, so a snapshot that did not fit is also tried again after a long while. */
+    private boolean awaitsRoom() {
+        return shortage != null
+                && usableBytes() <= shortage.usableBytes() + Math.max(shortage.usableBytes() / 8, LEAST_GAIN_BYTES)
+                && System.nanoTime() - shortage.atNanos() < tuning.waitForRoom().toNanos();
+    }
+
+    private long usableBytes() {
+        return files.directory().toFile().getUsableSpace();
+    }
+
+    private void purgeWhatIsDue(EntryLog log) throws IOException {
+        OptionalLong due = purges.stream()
+                .filter(purge -> hurried || System.nanoTime() - purge.dueNanos() >= 0)
+                .mapToLong(Purge::index)
+                .max();
+        if (due.isPresent()) {
+            log.purgeThrough(due.getAsLong());
+            purges.removeIf(purge -> purge.index() <= due.getAsLong());
+            if (purges.isEmpty() && !isErasing() && !requested) {
+                files.unmarkErasing();
+            }
+        }
+    }
+
+    private void purgeAfter(Duration delay) {
+        purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos()));
+    }
+
+    private void writeAsAsked(MachineDriver driver) throws IOException {
+        boolean routine = !requested && !hurried && !isErasing();
+        requested = false;
+        hurried = false;
+        try {
+            write(driver, routine);
+        } catch (IOException | RuntimeException e) {
+            requested = true;
+            if (!DiskGuard.ranOutOfRoom(e)) {
+                // The replica starts again, and should serve for a while before the next try.
+                notBeforeNanos =
+                        System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
+                throw e;
+            }
+            Directories.deleteTree(files.draft());
+            LOGGER.warn("The disk has no room for a snapshot in {}, which waits until it has more", files.directory());
+            shortage = new Shortage(usableBytes(), System.nanoTime());
+            notBeforeNanos = System.nanoTime() + tuning.patience().toNanos();
+        }
+    }
+
+    private void write(MachineDriver driver, boolean routine) throws IOException {
+        // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
+        if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
+            purgeAfter(Duration.ZERO);
+            return;
+        }
+        boolean erases = erasureRequested.getAndSet(false);
+        try {
+            Directories.deleteTree(files.draft());
+            var capture = driver.capture(Files.createDirectory(files.draft()));
+            capture.remainder().write();
+            SnapshotLabel label = capture.label();
+            label.withErasureAt(erases ? label.index() : files.snapshotLabel().erasureIndex())
+                    .seal(files.draft());
+            if (isErasing()) {
+                files.markErasing();
+            }
+            files.adopt(files.draft());
+        } catch (IOException | RuntimeException e) {
+            erasureRequested.compareAndSet(false, erases);
+            throw e;
+        }
+        shortage = null;
+        written.inc();
+        measureSnapshot();
+        purgeAfter(routine && !erases ? tuning.catchUpWindow() : Duration.ZERO);
+        notBeforeNanos = System.nanoTime() + tuning.purgeDelay().toNanos();
+    }
+}

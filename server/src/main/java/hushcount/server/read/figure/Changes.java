@@ -1,0 +1,44 @@
+package hushcount.server.read.figure;
+
+import hushcount.server.read.release.Stop;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up distinct keys' changes at a stop. It leaves out hidden keys, and is unknown if any other lacks one. */
+public final class Changes {
+    private final Stop stop;
+    private final FigureSum sum = new FigureSum();
+    private boolean unknown;
+    private boolean anyShown;
+    private long rise;
+
+    public Changes(Stop stop) {
+        this.stop = stop;
+    }
+
+    public void add(Reading reading) {
+        sum.add(reading.change());
+        unknown |= reading.lacksChange();
+        anyShown |= reading.shownInPeriod();
+        rise += reading.rise();
+    }
+
+    public void addUnknown() {
+        unknown = true;
+    }
+
+    public boolean isEmpty() {
+        return sum.figures() == 0;
+    }
+
+    public boolean anyShown() {
+        return anyShown;
+    }
+
+    public long rise() {
+        return rise;
+    }
+
+    public @Nullable Figure figure() {
+        return unknown ? null : sum.total(sum.figures() * stop.values());
+    }
+}

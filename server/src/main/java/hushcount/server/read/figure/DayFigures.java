@@ -1,0 +1,134 @@
+package hushcount.server.read.figure;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.Estimator;
+import hushcount.privacy.HeavyListening;
+import hushcount.privacy.Interval;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Landmarks;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.Waypoints;
+import hushcount.server.read.release.Release;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns some keys' published counts of one day into figures. On a day with estimates it asks for their tallies, so its
+ * figures can be had once the look-up has finished. Keys are given by their positions.
+ */
+public final class DayFigures {
+    private record Group(int keyIndex, List<String> values, boolean preferred) {}
+
+    private record Noise(int keyIndex, int since, int minute) {}
+
+    private final Release release;
+    private final List<byte[]> keys;
+    private final int midnight;
+    private final Landmarks landmarks;
+    private final List<byte[]> tallyKeys = new ArrayList<>();
+    private final Map<Group, Estimator> byGroup = new HashMap<>();
+    private final Map<Noise, Double> stddevs = new HashMap<>();
+    /** By key; empty on a day without estimates. */
+    private final List<Estimator> estimators;
+
+    private final Fetch tallies;
+
+    /** @param minutes those at which totals and changes start and end */
+    public DayFigures(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
+        this.release = release;
+        this.keys = keys;
+        midnight = Minutes.firstOf(Minutes.day(release.minute()));
+        landmarks = release.landmarks();
+        Parameters parameters = release.parameters();
+        PreferredKeys.Filter preferences = release.calibration().preferences();
+        estimators = keys.stream()
+                .filter(_ -> parameters.estimation().enabled())
+                .map(key -> estimatorOf(new Group(
+                        KeyCodec.keyIndex(key, 0),
+                        Tallies.groupOf(parameters, key),
+                        preferences.contains(key, 0, key.length))))
+                .toList();
+        IntStream tallyMinutes = Arrays.stream(minutes)
+                .flatMap(minute -> landmarks.tallyMinutes(minute - midnight))
+                .map(minute -> midnight + minute);
+        tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
+    }
+
+    private Estimator estimatorOf(Group group) {
+        Estimator estimator = byGroup.get(group);
+        if (estimator == null) {
+            Estimator.Published published =
+                    want(Tallies.keys(release.parameters(), group.keyIndex, group.values, group.preferred));
+            estimator = group.values.isEmpty()
+                    ? new Estimator(
+                            release.calibration(),
+                            landmarks,
+                            group.keyIndex,
+                            published,
+                            want(HeavyListening.keys(release.parameters())))
+                    : estimatorOf(new Group(group.keyIndex, List.of(), group.preferred))
+                            .ofGroup(published);
+            byGroup.put(group, estimator);
+        }
+        return estimator;
+    }
+
+    private Estimator.Published want(List<byte[]> reserved) {
+        int first = tallyKeys.size();
+        tallyKeys.addAll(reserved);
+        return (position, minute) -> tally(first + position, minute);
+    }
+
+    /** Nothing was counted before the cluster's first minute. */
+    private long tally(int position, int minuteOfDay) {
+        return Objects.requireNonNullElse(tallies.count(position, midnight + minuteOfDay), 0L);
+    }
+
+    /** The minutes whose counts {@link #total} takes beside this one's. */
+    IntStream waypointMinutes(int minute) {
+        return estimators.isEmpty()
+                ? IntStream.empty()
+                : landmarks.waypointMinutes(minute - midnight).map(ofDay -> midnight + ofDay);
+    }
+
+    /** @param published by minute */
+    Waypoints waypoints(int minute, IntFunction<@Nullable Long> published) {
+        return estimators.isEmpty()
+                ? Waypoints.NONE
+                : Waypoints.of(landmarks, minute - midnight, ofDay -> published.apply(midnight + ofDay));
+    }
+
+    public Figure total(int key, int minute, Waypoints waypoints, long count) {
+        int ofDay = minute - midnight;
+        Waypoints before = waypoints.from(landmarks, release.firstReadOfDay() - midnight, ofDay);
+        return new Figure(
+                Interval.ofRow(count, stddev(key, minute, minute)),
+                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));
+    }
+
+    public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
+        return new Figure(
+                Interval.ofChange(count - before, stddev(key, since, minute)),
+                estimators.isEmpty()
+                        ? null
+                        : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
+    }
+
+    /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */
+    private double stddev(int key, int since, int minute) {
+        return stddevs.computeIfAbsent(
+                new Noise(KeyCodec.keyIndex(keys.get(key), 0), since - midnight, minute - midnight),
+                noise -> noise.since == noise.minute
+                        ? release.calibration().stddev(noise.keyIndex, noise.minute)
+                        : release.calibration().stddevOfChange(noise.keyIndex, noise.since, noise.minute));
+    }
+}

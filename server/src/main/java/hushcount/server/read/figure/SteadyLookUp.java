@@ -1,0 +1,60 @@
+package hushcount.server.read.figure;
+
+import hushcount.env.Environment;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.release.Release;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One request's look-ups. They end at a deadline that depends on their size alone, so that the time does not tell a
+ * played key from an unplayed one. Look-ups that miss it end at a whole multiple of it.
+ */
+public final class SteadyLookUp {
+    private static final long BASE_NANOS = 10_000_000;
+    private static final long NANOS_PER_KEY = 2_000;
+    private static final long NANOS_PER_VALUE = 1_000;
+
+    private final Environment env;
+    private final CounterReader counters;
+    private final long startNanos;
+    private final List<Fetch> asked = new ArrayList<>();
+    private long stepNanos = BASE_NANOS;
+
+    public SteadyLookUp(Environment env, CounterReader counters) {
+        this.env = env;
+        startNanos = env.nanoTime();
+        this.counters = counters;
+    }
+
+    Fetch ask(Release release, List<byte[]> keys, IntStream minutes) {
+        Fetch fetch = new Fetch(counters, release, keys, minutes);
+        stepNanos += fetch.keys() * NANOS_PER_KEY + fetch.values() * NANOS_PER_VALUE;
+        asked.add(fetch);
+        return fetch;
+    }
+
+    /** Waits for what was asked so far, when more is to be asked. A failure, too, waits for the deadline. */
+    public void await() {
+        try {
+            asked.forEach(Fetch::await);
+            asked.clear();
+        } catch (RuntimeException e) {
+            awaitDeadline();
+            throw e;
+        }
+    }
+
+    public void finish() {
+        await();
+        awaitDeadline();
+    }
+
+    private void awaitDeadline() {
+        long deadline = startNanos + Math.ceilDiv(env.nanoTime() - startNanos, stepNanos) * stepNanos;
+        while (deadline - env.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+            env.parkNanos(deadline - env.nanoTime());
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package hushcount.server.read.keys;
+
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Room;
+import hushcount.server.read.row.Details;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The distinct keys that a request names, in one day's encoding, and the groups that each counts in. */
+public final class KeyList {
+    /** Its array, and its places in the list and the map. */
+    private static final int BYTES_PER_KEY = 124;
+
+    /** What only the work of finding repeats needs: a key's or group's place in its map. */
+    private static final int BYTES_PER_POSITION = 96;
+
+    private static final int BYTES_PER_MEMBERSHIP = 32;
+
+    /** A key's groups are a small list up to so many, and then a set, in which a repeat is found at once. */
+    private static final int MOST_LISTED_GROUPS = 16;
+
+    private static final int BYTES_PER_SET_MEMBER = 48;
+
+    private final Room room;
+    private final Release release;
+    private final Catalogue catalogue;
+    private final Details details;
+    private final Naming naming;
+    private final List<String> groupBy;
+    private final List<byte[]> encoded = new ArrayList<>();
+    /** By key. */
+    private final List<Collection<Group>> memberships = new ArrayList<>();
+
+    private final List<Group> groups = new ArrayList<>();
+    private final Map<ByteBuffer, Group> byLabels = new HashMap<>();
+    private final Map<ByteBuffer, Integer> positions = new HashMap<>();
+    private final Map<Set<String>, Integer> keyIndexes = new HashMap<>();
+    /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
+    private int named;
+
+    /** The keys that the request gives themselves, rather than by their details. */
+    private final BitSet spelledOut = new BitSet();
+
+    private boolean namesColumns;
+    private boolean overlaps;
+    private boolean byItems;
+    private long reserved;
+
+    KeyList(Release release, Naming naming, Catalogue catalogue, List<String> groupBy, Room room) {
+        this.room = room;
+        this.release = release;
+        this.catalogue = catalogue;
+        this.groupBy = groupBy;
+        details = new Details(catalogue);
+        this.naming = naming;
+    }
+
+    public List<byte[]> encoded() {
+        return encoded;
+    }
+
+    /** In the order of their first keys. */
+    public List<Group> groups() {
+        return groups;
+    }
+
+    /** Whether the sum of all keys would have some events twice. */
+    public boolean overlaps() {
+        return overlaps;
+    }
+
+    /** Whether a rollup's key shares an item with another key, which would be a plain repeat if both were read by items. */
+    boolean needsItems() {
+        return mayOverlap()
+                && newOverlaps().existAmong(encoded.stream(), new Bridge(naming, release.keys(), catalogue)::meet);
+    }
+
+    /** Keys that the catalogue has no part in are added as they are given. */
+    private boolean mayOverlap() {
+        return namesColumns && keyIndexes.size() > 1;
+    }
+
+    private Overlaps newOverlaps() {
+        return new Overlaps(release.keys(), catalogue, room);
+    }
+
+    /** Forgets its keys. From now on, a rollup's key stands for its items if the catalogue has any. */
+    void restartByItems() {
+        byItems = true;
+        encoded.clear();
+        memberships.clear();
+        byLabels.clear();
+        positions.clear();
+        spelledOut.clear();
+        named = 0;
+        room.reuse(reserved);
+        reserved = 0;
+    }
+
+    /** To be called after the last key. */
+    void finish() {
+        for (int key = 0; key < memberships.size(); key++) {
+            for (Group group : memberships.get(key)) {
+                if (group.isEmpty()) {
+                    groups.add(group);
+                }
+                group.add(key);
+            }
+        }
+        room.reuse((long) (positions.size() + byLabels.size()) * BYTES_PER_POSITION
+                + (long) named * (BYTES_PER_MEMBERSHIP - 2 * Integer.BYTES));
+        positions.clear();
+        byLabels.clear();
+        memberships.clear();
+        overlaps = mayOverlap() && newOverlaps().existAmong(encoded.stream());
+        if (overlaps) {
+            Overlaps inGroups = newOverlaps();
+            groups.stream()
+                    .filter(group -> inGroups.existAmong(group.keys().mapToObj(encoded::get)))
+                    .forEach(Group::markOverlap);
+        }
+    }
+
+    /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
+    void add(Map<String, String> given) {
+        Set<String> fields =
+                byItems && hasItems(given) ? naming.fields() : naming.fieldsIn(given.keySet(), groupBy, catalogue);
+        Map<String, String> wanted = catalogue.chosenBy(given, fields);
+        if (wanted.isEmpty()) {
+            addOne(given, fields, wanted);
+            return;
+        }
+        Iterator<String> items = catalogue.itemsWith(wanted).iterator();
+        if (!items.hasNext()) {
+            throw new Refusal(
+                    404,
+                    "The catalogue has no %s with %s. Names must match exactly."
+                            .formatted(
+                                    catalogue.field(),
+                                    wanted.entrySet().stream()
+                                            .map(detail -> detail.getKey() + " \"" + detail.getValue() + "\"")
+                                            .collect(Collectors.joining(" and "))));
+        }
+        while (items.hasNext()) {
+            Map<String, String> one = new HashMap<>(given);
+            one.keySet().removeAll(wanted.keySet());
+            one.put(catalogue.field(), items.next());
+            addOne(one, fields, wanted);
+        }
+    }
+
+    private boolean hasItems(Map<String, String> given) {
+        Map<String, String> wanted = catalogue.chosenBy(given, naming.fields());
+        Set<String> itemFields = new HashSet<>(given.keySet());
+        itemFields.retainAll(naming.fields());
+        itemFields.add(catalogue.field());
+        return !wanted.isEmpty()
+                && release.keys().has(itemFields)
+                && catalogue.itemsWith(wanted).findAny().isPresent();
+    }
+
+    private void reserve(long bytes) {
+        room.reserve(bytes);
+        reserved += bytes;
+    }
+
+    private Group groupOf(List<String> labels) {
+        byte[] packed = Group.pack(labels);
+        return byLabels.computeIfAbsent(ByteBuffer.wrap(packed), _ -> {
+            Group group = new Group(packed);
+            reserve(BYTES_PER_POSITION + group.heapBytes());
+            return group;
+        });
+    }
+
+    private void addOne(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
+        for (String name : groupBy) {
+            if (catalogue.describes(name, fields)
+                    && details.joins(given.getOrDefault(catalogue.field(), ""), name, given.getOrDefault(name, ""))) {
+                given.remove(name);
+            }
+            if (!given.containsKey(name)
+                    && !(catalogue.describes(name, fields) && given.containsKey(catalogue.field()))) {
+                throw new Refusal(400, "It lacks \"" + name + "\", which group_by names.");
+            }
+        }
+        List<Group> own = List.copyOf(details.groupsOf(given, wanted, groupBy).stream()
+                .map(this::groupOf)
+                .toList());
+        reserve((long) BYTES_PER_MEMBERSHIP * own.size());
+        KeyListBody.requireRoom(++named);
+        given.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
+        namesColumns |= !wanted.isEmpty() || !Collections.disjoint(given.keySet(), catalogue.columns());
+        byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(given.keySet(), release.keys()::keyIndex), given);
+        Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
+        int position = earlier == null ? encoded.size() : earlier;
+        if (earlier == null) {
+            reserve(BYTES_PER_KEY + key.length);
+            encoded.add(key);
+            memberships.add(own);
+        } else if (!join(position, own) && wanted.isEmpty() && spelledOut.get(position)) {
+            // An artist may share a track with any other key, so only one that is spelled out twice is a mistake.
+            throw new Refusal(400, "It repeats an earlier key, whose noise would count twice.");
+        }
+        if (wanted.isEmpty()) {
+            spelledOut.set(position);
+        }
+    }
+
+    /** False if the key was in all of these groups already. */
+    private boolean join(int key, List<Group> more) {
+        Collection<Group> own = memberships.get(key);
+        int before = own.size();
+        if (own instanceof Set<Group>) {
+            own.addAll(more);
+            reserve((long) BYTES_PER_SET_MEMBER * (own.size() - before));
+            return own.size() > before;
+        }
+        List<Group> all = Stream.concat(own.stream(), more.stream()).distinct().toList();
+        boolean many = all.size() > MOST_LISTED_GROUPS;
+        reserve(many ? (long) BYTES_PER_SET_MEMBER * all.size() : 0);
+        memberships.set(key, many ? new LinkedHashSet<>(all) : all);
+        return all.size() > before;
+    }
+}

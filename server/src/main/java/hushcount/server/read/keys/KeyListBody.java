@@ -1,0 +1,202 @@
+package hushcount.server.read.keys;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Room;
+import hushcount.wire.EventRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * The body of a request for many keys. It is read twice, first for its options and then for its keys, because the
+ * minute decides how keys are encoded and may come after them.
+ */
+public final class KeyListBody {
+    private static final int MOST_MEMBERS = 16;
+    private static final String KEYS = "keys";
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(8192)
+                    .maxNameLength(1024)
+                    .maxNestingDepth(8)
+                    .build())
+            .build();
+
+    private final byte[] body;
+    private final Set<String> members = new HashSet<>();
+    private final List<String> optionNames;
+    private final Map<String, String> options = new HashMap<>();
+    private @Nullable List<String> groupBy;
+    private int size;
+    private boolean fromQuery;
+
+    private KeyListBody(byte[] body, List<String> optionNames) {
+        this.optionNames = optionNames;
+        this.body = body;
+    }
+
+    public static KeyListBody parse(byte[] body, List<String> optionNames) {
+        if (!EventRules.isWellFormed(body, 0, body.length)) {
+            throw new Refusal(400, "The body is not valid UTF-8.");
+        }
+        KeyListBody parsed = new KeyListBody(body, optionNames);
+        return parsed.read(parsed::readOptions);
+    }
+
+    /** Asks for one row: the sum over the keys that a query's parameters stand for. */
+    public static KeyListBody ofSum(Map<String, String> query) {
+        KeyListBody sum = parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
+        sum.fromQuery = true;
+        return sum;
+    }
+
+    /** The members that are given, of those that {@link #parse} allowed. */
+    public Map<String, String> options() {
+        return options;
+    }
+
+    public int bytes() {
+        return body.length;
+    }
+
+    /** Its keys as they are given. One may stand for many of the catalogue's items. */
+    public int size() {
+        return size;
+    }
+
+    public @Nullable List<String> groupBy() {
+        return groupBy;
+    }
+
+    private <T> T read(Function<JsonParser, T> pass) {
+        try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+            require(json.nextToken() == JsonToken.START_OBJECT, "The body must be a JSON object with \"keys\".");
+            return pass.apply(json);
+        } catch (StreamConstraintsException e) {
+            throw new Refusal(400, "The body is nested too deeply, or has text longer than 1,024 bytes.");
+        } catch (JacksonException e) {
+            throw new Refusal(400, "The body is not valid JSON: " + Json.explain(e));
+        }
+    }
+
+    private KeyListBody readOptions(JsonParser json) {
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            require(members.add(name), "The body gives \"" + name + "\" twice.");
+            json.nextToken();
+            switch (name) {
+                case "group_by" -> groupBy = readNames(json);
+                case KEYS -> countKeys(json);
+                default -> {
+                    require(
+                            optionNames.contains(name),
+                            "The body has \"" + name + "\", but takes only keys, " + String.join(", ", optionNames)
+                                    + " and group_by.");
+                    options.put(name, text(json, name));
+                }
+            }
+        }
+        require(json.nextToken() == null, "More follows the body's closing brace.");
+        require(members.contains(KEYS), "The body needs \"keys\".");
+        return this;
+    }
+
+    private static List<String> readNames(JsonParser json) {
+        String rule = "\"group_by\" must be an array of up to " + MOST_MEMBERS / 2 + " different names.";
+        require(json.isExpectedStartArrayToken(), rule);
+        List<String> names = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            String name = text(json, "group_by");
+            require(names.size() < MOST_MEMBERS / 2 && !names.contains(name), rule);
+            names.add(name);
+        }
+        return names;
+    }
+
+    private void countKeys(JsonParser json) {
+        String rule = "\"keys\" must be an array of objects.";
+        require(json.isExpectedStartArrayToken(), rule);
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            require(json.isExpectedStartObjectToken(), rule);
+            json.skipChildren();
+            requireRoom(++size);
+        }
+    }
+
+    public static void requireRoom(int keys) {
+        if (keys > Room.MOST_KEYS) {
+            throw new Refusal(
+                    413,
+                    "A look-up takes at most 250,000 keys. Sums of separate look-ups add up, as do their variances.");
+        }
+    }
+
+    public KeyList keysOf(Release release, Naming naming, Catalogue catalogue, Room room) {
+        KeyList keys = new KeyList(release, naming, catalogue, groupBy == null ? List.of() : groupBy, room);
+        forEachKey(keys::add);
+        if (keys.needsItems()) {
+            keys.restartByItems();
+            forEachKey(keys::add);
+        }
+        keys.finish();
+        return keys;
+    }
+
+    private void forEachKey(Consumer<Map<String, String>> action) {
+        read(json -> {
+            while (!KEYS.equals(json.nextName())) {
+                json.nextToken();
+                json.skipChildren();
+            }
+            json.nextToken();
+            for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
+                try {
+                    action.accept(readMembers(json));
+                } catch (Refusal e) {
+                    throw fromQuery ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
+                }
+            }
+            return this;
+        });
+    }
+
+    private static Map<String, String> readMembers(JsonParser json) {
+        Map<String, String> values = new HashMap<>();
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            json.nextToken();
+            if (values.put(name, text(json, name)) != null) {
+                throw new Refusal(400, "It gives \"" + name + "\" twice.");
+            }
+            require(values.size() <= MOST_MEMBERS, "It has more fields than any key.");
+        }
+        return values;
+    }
+
+    private static String text(JsonParser json, String name) {
+        if (!json.hasToken(JsonToken.VALUE_STRING) && !json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            throw new Refusal(400, "\"" + name + "\" must be text.");
+        }
+        return json.getString();
+    }
+
+    private static void require(boolean condition, String detail) {
+        if (!condition) {
+            throw new Refusal(400, detail);
+        }
+    }
+}

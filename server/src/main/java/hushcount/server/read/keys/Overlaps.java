@@ -1,0 +1,104 @@
+package hushcount.server.read.keys;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.release.DayKeys;
+import hushcount.server.read.release.Room;
+import hushcount.server.read.row.Details;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds out whether an event can be in two of some keys: whether they agree in the fields that both have, and the catalogue has
+ * an item that fits both. Keys of one rollup never do, since each event has one value.
+ */
+final class Overlaps {
+    /** Beside its bytes: an array, its buffer, and its place in a set. */
+    private static final int BYTES_PER_MEMBER = 120;
+
+    private final DayKeys day;
+    private final Catalogue catalogue;
+    private final Room room;
+    private int itemsSearched;
+
+    Overlaps(DayKeys day, Catalogue catalogue, Room room) {
+        this.day = day;
+        this.catalogue = catalogue;
+        this.room = room;
+    }
+
+    /** Also true if it would take more items to tell than a look-up may have. */
+    boolean existAmong(Stream<byte[]> keys) {
+        return existAmong(keys, (_, _) -> true);
+    }
+
+    /** @param compared which pairs of key indexes to look at */
+    boolean existAmong(Stream<byte[]> keys, BiPredicate<Integer, Integer> compared) {
+        Map<Integer, List<byte[]>> byIndex = keys.collect(Collectors.groupingBy(key -> KeyCodec.keyIndex(key, 0)));
+        for (var one : byIndex.entrySet()) {
+            for (var other : byIndex.entrySet()) {
+                if (one.getKey() < other.getKey()
+                        && compared.test(one.getKey(), other.getKey())
+                        && share(one.getValue(), other.getValue())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean share(List<byte[]> keys, List<byte[]> others) {
+        Set<String> own = day.decode(keys.getFirst()).keySet();
+        Set<String> theirs = day.decode(others.getFirst()).keySet();
+        boolean theyHaveItems = theirs.contains(catalogue.field());
+        if (theyHaveItems && !own.contains(catalogue.field())) {
+            return share(others, keys);
+        }
+        boolean needsCatalogue = !theyHaveItems
+                && (own.contains(catalogue.field())
+                        || own.stream().anyMatch(name -> isColumn(name) && !theirs.contains(name)));
+        List<String> names = theirs.stream()
+                .filter(name -> own.contains(name) || (needsCatalogue && isColumn(name)))
+                .toList();
+        Set<ByteBuffer> taken = new HashSet<>();
+        long bytes =
+                others.stream().mapToLong(key -> BYTES_PER_MEMBER + key.length).sum();
+        room.reserve(bytes);
+        others.stream().flatMap(key -> valuesOf(key, names)).forEach(taken::add);
+        boolean shared = keys.stream()
+                .flatMap(key -> valuesOf(key, names))
+                .anyMatch(values -> taken.contains(values) || itemsSearched > Room.MOST_KEYS);
+        room.reuse(bytes);
+        return shared;
+    }
+
+    /** What a key's events have for these names. The catalogue tells those that the key lacks. */
+    private Stream<ByteBuffer> valuesOf(byte[] key, List<String> names) {
+        Map<String, String> own = day.decode(key);
+        return (own.containsKey(catalogue.field()) || own.keySet().containsAll(names) ? Stream.of(own) : partsOf(own))
+                .flatMap(part -> new Details(catalogue).groupsOf(part, Map.of(), names).stream())
+                .map(values -> ByteBuffer.wrap(Group.pack(values)));
+    }
+
+    private Stream<Map<String, String>> partsOf(Map<String, String> key) {
+        Map<String, String> wanted = new HashMap<>(key);
+        wanted.keySet().retainAll(catalogue.columns());
+        return catalogue.itemsWith(wanted).map(item -> {
+            itemsSearched++;
+            Map<String, String> part = new HashMap<>(key);
+            part.put(catalogue.field(), item);
+            return part;
+        });
+    }
+
+    private boolean isColumn(String name) {
+        return catalogue.columns().contains(name);
+    }
+}

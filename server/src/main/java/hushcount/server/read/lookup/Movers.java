@@ -1,0 +1,191 @@
+package hushcount.server.read.lookup;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.Interval;
+import hushcount.server.admin.Refusal;
+import hushcount.server.read.figure.FigureSum;
+import hushcount.server.read.figure.Movement;
+import hushcount.server.read.figure.Reading;
+import hushcount.server.read.keys.KeyList;
+import hushcount.server.read.release.Period;
+import hushcount.server.read.release.Stop;
+import hushcount.server.read.row.RowLayout;
+import hushcount.server.read.row.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares two periods for many keys or groups. Among thousands, hundreds would pass a test of their own by chance, so
+ * those that moved are chosen by the procedure of Benjamini and Hochberg.
+ */
+public final class Movers {
+
+    /** Of those that are said to have moved, at most this share is expected not to have. */
+    private static final double FALSE_DISCOVERY_RATE = 0.05;
+
+    /** A row's movement, and its places in the lists that rank it. */
+    public static final int HEAP_BYTES_PER_ROW = 100;
+
+    /** @param movement null unless it has a change in both periods */
+    private record Mover(
+            Supplier<List<? extends @Nullable String>> labels,
+            @Nullable Movement movement,
+            double pValue) {}
+
+    /** Like a {@code Sum}, it leaves out keys that are hidden, and is unknown if a listed one lacks a change. */
+    private static final class Sums {
+        final FigureSum earlier = new FigureSum();
+        final FigureSum later = new FigureSum();
+        boolean lacksChange;
+
+        Sums(Readings readings, IntStream keys) {
+            keys.forEach(key -> add(readings, key));
+        }
+
+        private void add(Readings readings, int key) {
+            Reading before = readings.at(0, key);
+            Reading after = readings.at(1, key);
+            if (before.change() != null && after.change() != null) {
+                earlier.add(before.change());
+                later.add(after.change());
+            } else {
+                lacksChange |= before.listed() || after.listed() || before.lacksChange() || after.lacksChange();
+            }
+        }
+    }
+
+    private final Period earlier;
+    private final Period later;
+    private final int since;
+
+    public Movers(Period earlier, Period later) {
+        for (Period period : List.of(earlier, later)) {
+            if (period.coverage().missingMinutes() > 0) {
+                throw new Refusal(
+                        404,
+                        "The period up to %s has %d minutes without a release, so it cannot be compared. Choose shorter or other periods."
+                                .formatted(
+                                        Minutes.format(period.end().minute()),
+                                        period.coverage().missingMinutes()));
+            }
+        }
+        this.earlier = earlier;
+        this.later = later;
+        since = later.coverage().since();
+    }
+
+    public List<Stop> stops() {
+        return List.of(new Stop(earlier), new Stop(later));
+    }
+
+    /** Those that moved come first, and the larger movements first among them and among the rest. */
+    public Table rank(Readings readings, KeyList keys, @Nullable List<String> groupBy) {
+        List<String> labels = groupBy != null ? groupBy : fieldsOf(readings);
+        List<Mover> movers = groupBy != null ? ofGroups(readings, keys) : ofKeys(readings, keys, labels);
+        double cut = largestPValueOfAMover(
+                movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
+        return new Table(
+                Map.of("minute", Minutes.format(later.end().minute())),
+                Stream.concat(labels.stream().map(RowLayout::fieldColumn), RowLayout.MOVEMENT.stream())
+                        .toList(),
+                movers.stream()
+                        .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
+                                .thenComparingLong(mover -> mover.movement == null || mover.movement.withheld()
+                                        ? 1
+                                        : -Math.abs(mover.movement.size())))
+                        .map(mover -> cells(mover, mover.pValue <= cut)),
+                readings.layout().counted());
+    }
+
+    private List<Mover> ofKeys(Readings readings, KeyList keys, List<String> fields) {
+        double correlation = correlation();
+        return IntStream.range(0, readings.keys())
+                .mapToObj(key -> mover(
+                        () -> valuesOf(keys.encoded().get(key), fields),
+                        new Sums(readings, IntStream.of(key)),
+                        correlation))
+                .toList();
+    }
+
+    private List<Mover> ofGroups(Readings readings, KeyList keys) {
+        double correlation = correlation();
+        return keys.groups().stream()
+                .map(group -> group.overlaps()
+                        ? new Mover(group::labels, null, 1)
+                        : mover(group::labels, new Sums(readings, group.keys()), correlation))
+                .toList();
+    }
+
+    private static Mover mover(Supplier<List<? extends @Nullable String>> labels, Sums sums, double correlation) {
+        if (sums.lacksChange || sums.later.figures() == 0) {
+            return new Mover(labels, null, 1);
+        }
+        Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
+        return new Mover(labels, movement, movement.pValue());
+    }
+
+    private static double largestPValueOfAMover(double[] sorted) {
+        for (int rank = sorted.length; rank > 0; rank--) {
+            if (sorted[rank - 1] <= FALSE_DISCOVERY_RATE * rank / sorted.length) {
+                return sorted[rank - 1];
+            }
+        }
+        return -1;
+    }
+
+    /** Periods that meet in one day share that day's noise. */
+    private double correlation() {
+        double shared = earlier.spans().getLast().covariance(later.spans().getFirst());
+        return shared / Math.sqrt(variance(earlier) * variance(later));
+    }
+
+    private static double variance(Period period) {
+        return period.spans().stream()
+                .mapToDouble(span -> span.covariance(span))
+                .sum();
+    }
+
+    private List<String> fieldsOf(Readings readings) {
+        return readings.keyIndexes().stream()
+                .sorted()
+                .flatMap(index -> later.end().keyFields().get(index).stream())
+                .distinct()
+                .toList();
+    }
+
+    private List<@Nullable String> valuesOf(byte[] key, List<String> labels) {
+        Map<String, String> values = later.end().keys().decode(key);
+        List<@Nullable String> placed = new ArrayList<>();
+        labels.forEach(label -> placed.add(values.get(label)));
+        return placed;
+    }
+
+    private @Nullable Object[] cells(Mover mover, boolean moved) {
+        List<? extends @Nullable String> labels = mover.labels.get();
+        int at = labels.size();
+        @Nullable Object[] cells = labels.toArray(new Object[at + RowLayout.MOVEMENT.size()]);
+        Movement movement = mover.movement;
+        if (movement != null && !movement.withheld()) {
+            cells[at] = movement.size();
+            if (!movement.saturated()) {
+                Interval interval = Interval.ofRow(movement.size(), movement.stddev());
+                cells[at + 1] = interval.low();
+                cells[at + 2] = interval.high();
+                cells[at + 3] = moved;
+            }
+            cells[at + 4] = movement.later();
+            cells[at + 5] = movement.earlier();
+        }
+        cells[at + 6] = since;
+        cells[at + 7] = later.end().minute();
+        cells[at + 8] = earlier.end().minute();
+        cells[at + 9] = movement == null ? null : movement.saturated();
+        return cells;
+    }
+}

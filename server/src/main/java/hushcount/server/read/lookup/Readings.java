@@ -1,0 +1,148 @@
+package hushcount.server.read.lookup;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.KeyCodec;
+import hushcount.server.admin.Refusal;
+import hushcount.server.read.figure.DayLookUp;
+import hushcount.server.read.figure.Piece;
+import hushcount.server.read.figure.Reading;
+import hushcount.server.read.figure.SteadyLookUp;
+import hushcount.server.read.figure.StopFigures;
+import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Room;
+import hushcount.server.read.release.Span;
+import hushcount.server.read.release.Stop;
+import hushcount.server.read.row.RowLayout;
+import hushcount.server.read.row.RowLayout.Extra;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Named keys at some stops. They are read in {@link Piece}s, and only their figures are kept. Stops and keys are given by their positions. */
+public final class Readings {
+    /** Keys times the published counts that each needs. */
+    private static final int MOST_VALUES = 3 * Room.MOST_KEYS;
+
+    /** Smaller reads never queue behind large ones. */
+    private static final int BULK_VALUES = 2000;
+
+    private static final long BULK_BYTES = 8 << 20;
+
+    private record Part(StopFigures figures, Span span) {}
+
+    private final Release shown;
+    private final List<byte[]> keys;
+    private final List<StopFigures> stops;
+    private final Map<Integer, List<Part>> partsByDay;
+    private final long heapBytes;
+
+    /**
+     * @param shown a release whose day gives the keys their encoding, and the rows their columns
+     * @param withTotals false if only changes will be read
+     */
+    public Readings(
+            SteadyLookUp lookUp, Room room, List<Stop> stops, Release shown, List<byte[]> keys, boolean withTotals) {
+        this.shown = shown;
+        this.keys = keys;
+        // Only a ranking goes by rises, and it has one stop.
+        this.stops = stops.stream()
+                .map(stop -> new StopFigures(stop, keys.size(), withTotals, stops.size() == 1))
+                .toList();
+        partsByDay = this.stops.stream()
+                .flatMap(figures -> figures.stop().spans().stream().map(span -> new Part(figures, span)))
+                .collect(Collectors.groupingBy(part -> dayOf(part.span.end()), TreeMap::new, Collectors.toList()));
+        long values = partsByDay.values().stream()
+                .mapToLong(parts -> minutes(parts).length)
+                .sum();
+        requireRoom(keys.size(), values);
+        List<Piece> pieces = partsByDay.values().stream()
+                .flatMap(parts -> {
+                    Release day = parts.getLast().span.end();
+                    return Piece.cut(day, minutes(parts), keysOn(day)).stream();
+                })
+                .toList();
+        List<List<Piece>> batches = Piece.batches(pieces);
+        heapBytes = StopFigures.heapBytesOf(this.stops)
+                + batches.stream().mapToLong(Piece::heapBytesOf).max().orElse(0);
+        room.reserve(heapBytes);
+        if (keys.size() * values > BULK_VALUES || Piece.heapBytesOf(pieces) > BULK_BYTES) {
+            room.takeTurn();
+        }
+        for (int batch = 0; batch < batches.size(); batch++) {
+            read(lookUp, batches.get(batch), batch == batches.size() - 1 ? lookUp::finish : lookUp::await);
+        }
+    }
+
+    private static void requireRoom(int keys, long valuesPerKey) {
+        if (keys * valuesPerKey > MOST_VALUES) {
+            throw new Refusal(413, "The request needs more than 750,000 counts. Ask for fewer keys or days.");
+        }
+    }
+
+    private void read(SteadyLookUp lookUp, List<Piece> batch, Runnable await) {
+        List<DayLookUp> asked = batch.stream()
+                .map(piece -> new DayLookUp(
+                        lookUp,
+                        piece.day(),
+                        List.copyOf(keysOn(piece.day()).subList(piece.from(), piece.to())),
+                        piece.minutes()))
+                .toList();
+        await.run();
+        for (int i = 0; i < batch.size(); i++) {
+            Piece piece = batch.get(i);
+            for (Part part : Objects.requireNonNull(partsByDay.get(dayOf(piece.day())))) {
+                part.figures.take(part.span, piece, asked.get(i));
+            }
+        }
+    }
+
+    private List<byte[]> keysOn(Release day) {
+        return day.keys().recode(keys, shown.keys());
+    }
+
+    private static int dayOf(Release release) {
+        return Minutes.day(release.minute());
+    }
+
+    private static int[] minutes(List<Part> parts) {
+        return parts.stream()
+                .flatMapToInt(part -> Arrays.stream(part.span.minutes()))
+                .distinct()
+                .toArray();
+    }
+
+    /** What it has reserved. */
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    int keys() {
+        return keys.size();
+    }
+
+    Set<Integer> keyIndexes() {
+        return keys.isEmpty()
+                ? Set.of(0)
+                : keys.stream().map(key -> KeyCodec.keyIndex(key, 0)).collect(Collectors.toSet());
+    }
+
+    RowLayout layout() {
+        return layoutAt(stops.stream().map(StopFigures::stop).toList());
+    }
+
+    RowLayout layoutAt(List<Stop> answered) {
+        Set<Extra> extras = answered.getFirst().period() != null
+                ? EnumSet.allOf(Extra.class)
+                : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+        return new RowLayout(shown, keyIndexes(), extras, Stop.daysOf(answered));
+    }
+
+    Reading at(int stop, int key) {
+        return stops.get(stop).reading(key, keys.get(key));
+    }
+}

@@ -1,0 +1,103 @@
+package hushcount.server.read.release;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KeySpec;
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.view.Day;
+import java.util.AbstractList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Matches the fields that an analyst names to a day's key and rollups. */
+public record DayKeys(Day day) {
+    public List<KeySpec> specs() {
+        return day.plan().calibration().parameters().keys();
+    }
+
+    public boolean has(Set<String> fields) {
+        return day.plan().calibration().parameters().indexOfKey(fields) >= 0;
+    }
+
+    /** The key or rollup that has exactly these fields. */
+    public int keyIndex(Set<String> fields) {
+        int index = day.plan().calibration().parameters().indexOfKey(fields);
+        if (index < 0) {
+            throw noKeyWith(fields);
+        }
+        return index;
+    }
+
+    public Refusal noKeyWith(Collection<String> fields) {
+        String keys =
+                specs().stream().map(KeySpec::fields).map(Object::toString).collect(Collectors.joining(", "));
+        return new Refusal(
+                400,
+                "The fields %s match no key. The keys of %s are %s.%s"
+                        .formatted(
+                                fields,
+                                Minutes.formatDay(day.number()),
+                                keys,
+                                Collections.disjoint(fields, Catalogue.DETAILS)
+                                        ? ""
+                                        : " A catalogue's column can stand for a track only if the operator has stored it."));
+    }
+
+    /** The index here of a key or rollup of another day, which settings may have moved. */
+    int keyIndex(int index, DayKeys other) {
+        return keyIndex(Set.copyOf(other.specs().get(index).fields()));
+    }
+
+    /** Another day's keys in this day's encoding, each worked out when it is asked for. */
+    public List<byte[]> recode(List<byte[]> keys, DayKeys from) {
+        if (fieldsByIndex().equals(from.fieldsByIndex())) {
+            return keys;
+        }
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int position) {
+                return encode(from.decode(keys.get(position)));
+            }
+
+            @Override
+            public int size() {
+                return keys.size();
+            }
+        };
+    }
+
+    List<List<String>> fieldsByIndex() {
+        return specs().stream().map(KeySpec::fields).toList();
+    }
+
+    /** A key's values by their fields. */
+    public Map<String, String> decode(byte[] key) {
+        List<String> fields = specs().get(KeyCodec.keyIndex(key, 0)).fields();
+        Map<String, String> values = new HashMap<>();
+        KeyCodec.decode(key).forEach(value -> values.put(fields.get(values.size()), value));
+        return values;
+    }
+
+    public byte[] encode(Map<String, String> values) {
+        return encode(keyIndex(values.keySet()), values);
+    }
+
+    public byte[] encode(int keyIndex, Map<String, String> values) {
+        try {
+            return KeyCodec.encode(
+                    keyIndex,
+                    specs().get(keyIndex).fields().stream()
+                            .map(field -> Objects.requireNonNull(values.get(field)))
+                            .toList());
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(400, "The key is not valid: " + e.getMessage() + ".");
+        }
+    }
+}

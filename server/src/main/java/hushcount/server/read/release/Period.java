@@ -1,0 +1,98 @@
+package hushcount.server.read.release;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The published part of the time up to a release. Counts start again at midnight with independent noise, so a change
+ * over several days is the sum of its spans, and so is its variance.
+ */
+public final class Period {
+    private final List<Span> spans;
+    private final int length;
+
+    /** A minute that is named must be within the cluster's history. */
+    public static Period since(int minute, Release end) {
+        if (end.view().standing(minute) instanceof Unreadable why
+                && why != Unreadable.ABANDONED
+                && minute < end.minute()) {
+            throw Releases.refusal(why, "The minute " + Minutes.format(minute));
+        }
+        return ofLength(end.minute() - minute, end);
+    }
+
+    /** A length may reach back further, so that a panel of the last week also works in a cluster's first. */
+    public static Period ofLength(int minutes, Release end) {
+        if (minutes <= 0) {
+            throw new Refusal(400, "since must be before the minute, " + Minutes.format(end.minute()) + ".");
+        }
+        return published(end.view(), end.minute() - minutes + 1, end.minute(), minutes)
+                .orElseThrow();
+    }
+
+    /**
+     * Empty if none of the minutes has a release. It is refused if a restore may yet add some.
+     *
+     * @param length of the period that was asked for, which may go on after the last minute
+     */
+    static Optional<Period> published(View view, int first, int last, int length) {
+        List<Span> spans = new ArrayList<>(1);
+        int firstDay = Math.max(
+                Minutes.day(Math.max(first, view.firstPossibleMinute())),
+                view.schedule().firstRetainedDay());
+        for (int day = firstDay; day <= Minutes.day(last); day++) {
+            Releases.requireKnown(view, Math.max(first, Minutes.firstOf(day)));
+            Releases.requireKnown(view, Math.min(last, Minutes.lastOf(day)));
+            Release.newestOf(view, day, last)
+                    .filter(end -> end.minute() >= first)
+                    .ifPresent(end -> spans.add(new Span(first > end.firstReadOfDay() ? first - 1 : null, end)));
+        }
+        return spans.isEmpty() ? Optional.empty() : Optional.of(new Period(spans, length));
+    }
+
+    private Period(List<Span> spans, int length) {
+        this.spans = spans;
+        this.length = length;
+    }
+
+    /** A period of the same length that ends so many minutes earlier. */
+    public Period shiftedBack(int minutes) {
+        if (minutes < length) {
+            throw new Refusal(
+                    400, "against must reach back at least as far as since, so that the periods do not overlap.");
+        }
+        int last = end().minute() - minutes;
+        // Clamped, so that two very long lengths cannot overflow.
+        return published(end().view(), Math.max(0, last) - length + 1, last, length)
+                .orElseThrow(() -> new Refusal(404, "No minute of the earlier period is published."));
+    }
+
+    /** In minutes, as it was asked for. */
+    public int length() {
+        return length;
+    }
+
+    public boolean spansDays() {
+        return spans.size() > 1;
+    }
+
+    /** In order, and at least one. */
+    public List<Span> spans() {
+        return spans;
+    }
+
+    public Release end() {
+        return spans.getLast().end();
+    }
+
+    public Coverage coverage() {
+        return new Coverage(
+                spans.getFirst().firstMinute() - 1,
+                length - spans.stream().mapToInt(Span::length).sum());
+    }
+}

@@ -1,0 +1,59 @@
+package hushcount.server.read.release;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Landmarks;
+import hushcount.privacy.Parameters;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.util.List;
+import java.util.Optional;
+
+/** A published minute, with what it takes to read it. */
+public record Release(View view, View.Published day, int minute) {
+    /** A day's newest release up to a minute, if it has one. */
+    static Optional<Release> newestOf(View view, int day, int latest) {
+        return view.newestOf(day)
+                .map(newest -> new Release(
+                        view, newest, Math.min(latest, newest.proof().minute())))
+                .filter(release -> release.minute() >= release.firstOfDay());
+    }
+
+    /** The first published minute of its day. */
+    public int firstOfDay() {
+        return day.day().firstMinute();
+    }
+
+    public int firstReadOfDay() {
+        return day.day().firstReadMinute();
+    }
+
+    public Landmarks landmarks() {
+        return day.day().landmarks();
+    }
+
+    public Topology topology() {
+        return view.topology();
+    }
+
+    public Calibration calibration() {
+        return day.day().plan().calibration();
+    }
+
+    public Parameters parameters() {
+        return calibration().parameters();
+    }
+
+    /** Of all its day's keys and rollups. */
+    public List<String> fields() {
+        return parameters().fields();
+    }
+
+    /** By key index. */
+    public List<List<String>> keyFields() {
+        return keys().fieldsByIndex();
+    }
+
+    public DayKeys keys() {
+        return new DayKeys(day.day());
+    }
+}

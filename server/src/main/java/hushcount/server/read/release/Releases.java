@@ -1,0 +1,147 @@
+package hushcount.server.read.release;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Says which minutes are published. An old view is enough to know that one is; only the controller can say that one is
+ * not yet, or which is the latest.
+ */
+public final class Releases {
+    private static final Duration FOR_CONTROLLER = Duration.ofSeconds(5);
+    // Why releases are held up is for operators only, so all causes read the same.
+    private static final String UNSURE =
+            "This node cannot tell what is published just now. Try again, or ask another node.";
+
+    private final Environment env;
+    private final ClusterView views;
+    private final ControllerClient controller;
+    private final AtomicReference<CompletableFuture<Boolean>> nextChange =
+            new AtomicReference<>(new CompletableFuture<>());
+
+    public Releases(Environment env, ClusterView views, ControllerClient controller) {
+        this.env = env;
+        this.views = views;
+        this.controller = controller;
+        views.onChange(() -> nextChange.getAndSet(new CompletableFuture<>()).complete(true));
+    }
+
+    public View view() {
+        View view = views.current();
+        if (view == null) {
+            throw new Refusal(503, "This node has not reached the cluster yet. Try again, or ask another node.");
+        }
+        return view;
+    }
+
+    /** The fields of every retained day's keys. */
+    public Set<String> keyFields() {
+        return view().schedule().days().stream()
+                .flatMap(day -> day.plan().calibration().parameters().keys().stream())
+                .flatMap(key -> key.fields().stream())
+                .collect(Collectors.toSet());
+    }
+
+    public View freshView() {
+        return Waiting.await(env, controller.freshView(), FOR_CONTROLLER, UNSURE);
+    }
+
+    /** A view whose answer for this minute, and so for all earlier ones, is true now. */
+    public View viewFor(int minute) {
+        View view = view();
+        return minute < view.progress().nextMinute() ? view : freshView();
+    }
+
+    public Release latest() {
+        return latestIn(freshView());
+    }
+
+    /** Reads the newest release that this node knows while that is confirmed as the latest, and again if it was not. */
+    public <T> T ofLatest(Function<Release, T> read) {
+        CompletableFuture<View> fresh = controller.freshView();
+        Release guess = null;
+        T answer = null;
+        try {
+            guess = latestIn(view());
+            answer = read.apply(guess);
+        } catch (Refusal refusal) {
+            if (guess != null && confirmed(fresh).minute() == guess.minute()) {
+                throw refusal;
+            }
+        }
+        Release latest = confirmed(fresh);
+        return answer != null && guess != null && guess.minute() == latest.minute() ? answer : read.apply(latest);
+    }
+
+    private Release confirmed(CompletableFuture<View> fresh) {
+        return latestIn(Waiting.await(env, fresh, FOR_CONTROLLER, UNSURE));
+    }
+
+    public static Release latestIn(View view) {
+        Publication newest = view.progress().published();
+        if (!view.latestKnown()) {
+            throw new Refusal(503, UNSURE);
+        }
+        if (newest == null) {
+            throw new Refusal(
+                    404, "Nothing is published yet. The first release comes once the cluster's first minute is over.");
+        }
+        return in(view, newest.minute());
+    }
+
+    public Release at(int minute) {
+        return in(viewFor(minute), minute);
+    }
+
+    public static Release in(View view, int minute) {
+        return switch (view.standing(minute)) {
+            case View.Published day -> new Release(view, day, minute);
+            case Unreadable why -> throw refusal(why, "The minute " + Minutes.format(minute));
+        };
+    }
+
+    /** Refuses a minute that may have been published, and be in a backup. */
+    public static void requireKnown(View view, int minute) {
+        if (view.standing(minute) == Unreadable.UNKNOWN) {
+            throw new Refusal(503, UNSURE);
+        }
+    }
+
+    public static Refusal refusal(Unreadable why, String subject) {
+        return switch (why) {
+            case NOT_YET -> new Refusal(404, subject + " is not published yet.");
+            case NEVER -> new Refusal(404, subject + " is before the cluster was created.");
+            case ABANDONED -> new Refusal(404, subject + " has no release: it was abandoned or lost.");
+            case PAST_RETENTION -> new Refusal(410, subject + " is past the retention.");
+            case UNKNOWN -> new Refusal(503, UNSURE);
+        };
+    }
+
+    /** The view, once it is past the minute or the time is up. */
+    public View awaitPast(int minute, Duration most) {
+        long deadline = env.nanoTime() + most.toNanos();
+        while (true) {
+            CompletableFuture<Boolean> change = Objects.requireNonNull(nextChange.get());
+            View view = view();
+            long left = deadline - env.nanoTime();
+            if (view.progress().nextMinute() > minute || left <= 0) {
+                return view;
+            }
+            Waiting.await(
+                    env, env.within(Duration.ofNanos(left), change.copy(), false), most.plus(FOR_CONTROLLER), UNSURE);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package hushcount.server.read.release;
+
+/** One read's share of its node. A claim throws a refusal if there is none to be had. */
+public interface Room {
+    /** The most keys that one read may ask for. */
+    int MOST_KEYS = 250_000;
+
+    /** For a caller that has no limits to keep. */
+    Room UNLIMITED = new Room() {
+        @Override
+        public void reserve(long bytes) {}
+
+        @Override
+        public void reuse(long bytes) {}
+
+        @Override
+        public void takeTurn() {}
+    };
+
+    /** Claims more heap, until the answer is written. It comes before the allocation. */
+    void reserve(long bytes);
+
+    /** Lets later claims have heap that is no longer held. */
+    void reuse(long bytes);
+
+    /** Waits for one of the cores that large reads share. */
+    void takeTurn();
+}

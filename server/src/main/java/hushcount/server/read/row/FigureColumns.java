@@ -1,0 +1,93 @@
+package hushcount.server.read.row;
+
+import hushcount.formats.output.Column;
+import hushcount.privacy.Estimate;
+import hushcount.server.read.figure.Figure;
+import hushcount.server.read.release.Coverage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The run of columns that every row has, for a key or for a sum: its running total, and any change with its period. */
+public final class FigureColumns {
+    private static final List<Column> COUNT = countColumns("count", "");
+    private static final List<Column> ESTIMATE = estimateColumns("");
+    private static final List<Column> CHANGE = countColumns("change", "change_");
+    private static final List<Column> CHANGE_ESTIMATE = estimateColumns("change_");
+    private static final List<Column> COVERAGE =
+            List.of(new Column("change_since", Column.Type.MINUTE), new Column("missing_minutes", Column.Type.INTEGER));
+
+    static final List<Column> ALL = Stream.of(COUNT, ESTIMATE, CHANGE, CHANGE_ESTIMATE, COVERAGE)
+            .flatMap(List::stream)
+            .toList();
+
+    private final boolean estimates;
+    private final List<Column> columns = new ArrayList<>(COUNT);
+
+    FigureColumns(boolean estimates, boolean changes) {
+        this.estimates = estimates;
+        columns.addAll(estimates ? ESTIMATE : List.of());
+        if (changes) {
+            columns.addAll(CHANGE);
+            columns.addAll(estimates ? CHANGE_ESTIMATE : List.of());
+            columns.addAll(COVERAGE);
+        }
+    }
+
+    private static List<Column> countColumns(String name, String prefix) {
+        return List.of(
+                new Column(name, Column.Type.INTEGER),
+                new Column(prefix + "stddev", Column.Type.REAL),
+                new Column(prefix + "low", Column.Type.INTEGER),
+                new Column(prefix + "high", Column.Type.INTEGER));
+    }
+
+    private static List<Column> estimateColumns(String prefix) {
+        return List.of(
+                new Column(prefix + "estimate", Column.Type.INTEGER),
+                new Column(prefix + "estimate_low", Column.Type.INTEGER),
+                new Column(prefix + "estimate_high", Column.Type.INTEGER),
+                new Column(prefix + "refused_percent", Column.Type.INTEGER),
+                new Column(prefix + "saturated", Column.Type.FLAG));
+    }
+
+    public List<Column> columns() {
+        return columns;
+    }
+
+    /** @param coverage null for a row without a change */
+    void put(
+            @Nullable Object[] cells,
+            int first,
+            @Nullable Figure total,
+            @Nullable Figure change,
+            @Nullable Coverage coverage) {
+        int next = put(cells, first, total);
+        if (coverage != null) {
+            next = put(cells, next, change);
+            cells[next] = coverage.since();
+            cells[next + 1] = (long) coverage.missingMinutes();
+        }
+    }
+
+    /** Returns the position after the figure's. */
+    private int put(@Nullable Object[] cells, int first, @Nullable Figure figure) {
+        int ofEstimate = first + COUNT.size();
+        if (figure != null) {
+            cells[first] = figure.count().count();
+            cells[first + 1] = figure.count().stddev();
+            cells[first + 2] = figure.count().low();
+            cells[first + 3] = figure.count().high();
+            Estimate estimate = figure.estimate();
+            if (estimates && estimate != null) {
+                cells[ofEstimate] = estimate.withheld() ? null : estimate.value();
+                cells[ofEstimate + 1] = estimate.low(figure.count());
+                cells[ofEstimate + 2] = estimate.saturated() ? null : estimate.high();
+                cells[ofEstimate + 3] = estimate.withheld() ? null : estimate.refusedPercent();
+                cells[ofEstimate + 4] = estimate.saturated();
+            }
+        }
+        return ofEstimate + (estimates ? ESTIMATE.size() : 0);
+    }
+}

@@ -1,0 +1,113 @@
+package hushcount.server.read.row;
+
+import hushcount.formats.output.Column;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.server.read.figure.Reading;
+import hushcount.server.read.release.Counted;
+import hushcount.server.read.release.Release;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The one place where a reading becomes a row. */
+public final class RowLayout {
+    /** Columns that only some answers have. */
+    public enum Extra {
+        MINUTE,
+        LISTED,
+        CHANGE
+    }
+
+    static final Column KEYS = new Column("keys", Column.Type.INTEGER);
+    public static final Column MINUTE = new Column("minute", Column.Type.MINUTE);
+    public static final List<Column> MOVEMENT = List.of(
+            new Column("movement", Column.Type.INTEGER),
+            new Column("movement_low", Column.Type.INTEGER),
+            new Column("movement_high", Column.Type.INTEGER),
+            new Column("moved", Column.Type.FLAG),
+            new Column("period_events", Column.Type.INTEGER),
+            new Column("earlier_events", Column.Type.INTEGER),
+            new Column("change_since", Column.Type.MINUTE),
+            new Column("minute", Column.Type.MINUTE),
+            new Column("earlier_minute", Column.Type.MINUTE),
+            new Column("saturated", Column.Type.FLAG));
+    private static final Column LISTED = new Column("listed", Column.Type.FLAG);
+    private static final List<String> OWN_NAMES = Stream.of(FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED))
+            .flatMap(List::stream)
+            .map(Column::name)
+            .toList();
+
+    private final List<Column> columns = new ArrayList<>();
+    private final int[][] fieldColumns;
+    private final int minuteColumn;
+    private final FigureColumns figures;
+    private final int firstFigureColumn;
+    private final int listedColumn;
+    private final Counted counted;
+
+    /**
+     * @param keyIndexes the keys and rollups of {@code shown} that rows may have
+     * @param days a release of each day that is read
+     */
+    public RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, List<Release> days) {
+        Parameters parameters = shown.parameters();
+        counted = Counted.by(shown, keyIndexes, days);
+        minuteColumn = add(extras.contains(Extra.MINUTE), List.of(MINUTE));
+        fieldColumns = new int[parameters.keys().size()][];
+        keyIndexes.stream()
+                .sorted()
+                .forEach(index -> fieldColumns[index] = parameters.keys().get(index).fields().stream()
+                        .map(RowLayout::fieldColumn)
+                        .mapToInt(column ->
+                                columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
+                        .toArray());
+        figures = new FigureColumns(
+                days.stream().anyMatch(day -> day.parameters().estimation().enabled()), extras.contains(Extra.CHANGE));
+        firstFigureColumn = add(true, figures.columns());
+        listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
+    }
+
+    /** The position of the first, or -1 if they are not wanted. */
+    private int add(boolean wanted, List<Column> more) {
+        return wanted && columns.addAll(more) ? columns.size() - more.size() : -1;
+    }
+
+    /** A key field called {@code count}, say, must not pass for the count, nor {@code key_count} for that field. */
+    public static Column fieldColumn(String field) {
+        return new Column(
+                OWN_NAMES.contains(field.replaceFirst("^(key_)+", "")) ? "key_" + field : field, Column.Type.TEXT);
+    }
+
+    public Counted counted() {
+        return counted;
+    }
+
+    public FigureColumns figures() {
+        return figures;
+    }
+
+    public Table table(Map<String, ?> summary, Stream<Reading> readings) {
+        return new Table(summary, columns, readings.map(this::cells), counted);
+    }
+
+    private @Nullable Object[] cells(Reading reading) {
+        @Nullable Object[] cells = new Object[columns.size()];
+        int[] places = fieldColumns[KeyCodec.keyIndex(reading.key(), 0)];
+        List<String> values = KeyCodec.decode(reading.key());
+        for (int field = 0; field < places.length; field++) {
+            cells[places[field]] = values.get(field);
+        }
+        figures.put(cells, firstFigureColumn, reading.total(), reading.change(), reading.coverage());
+        if (minuteColumn >= 0) {
+            cells[minuteColumn] = reading.minute();
+        }
+        if (listedColumn >= 0) {
+            cells[listedColumn] = reading.listed();
+        }
+        return cells;
+    }
+}

@@ -1,0 +1,84 @@
+package hushcount.server.read.row;
+
+import hushcount.formats.output.Column;
+import hushcount.server.read.figure.Changes;
+import hushcount.server.read.figure.FigureSum;
+import hushcount.server.read.figure.Reading;
+import hushcount.server.read.release.Stop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row that adds up distinct keys. It leaves out those without a count. It has no change if a key lacks one, and no
+ * figures if it leaves out all or if its keys overlap.
+ */
+public final class Sum {
+    /** With its place in a map. */
+    public static final int HEAP_BYTES = 480;
+
+    private final FigureColumns figures;
+    private final Stop stop;
+    private final FigureSum totals = new FigureSum();
+    private Changes changes;
+    private boolean hasKeys;
+    private boolean overlaps;
+
+    public Sum(FigureColumns figures, Stop stop) {
+        this.figures = figures;
+        this.stop = stop;
+        changes = new Changes(stop);
+    }
+
+    public void add(Reading reading) {
+        totals.add(reading.total());
+        changes.add(reading);
+        hasKeys = true;
+    }
+
+    public void replace(Changes readApart) {
+        changes = readApart;
+    }
+
+    public Sum hiddenIf(boolean keysOverlap) {
+        overlaps = keysOverlap;
+        return this;
+    }
+
+    /** What it is ranked by: its keys' rises if it has a period, or else its count. */
+    public long size() {
+        return stop.period() == null ? totals.total(0).count().count() : changes.rise();
+    }
+
+    public static List<Column> columns(FigureColumns figures, List<String> labels) {
+        List<Column> columns =
+                new ArrayList<>(labels.stream().map(RowLayout::fieldColumn).toList());
+        columns.addAll(figures.columns());
+        columns.add(RowLayout.KEYS);
+        return columns;
+    }
+
+    public @Nullable Object[] cells(List<String> labels) {
+        @Nullable
+        Object[] cells =
+                labels.toArray(new Object[labels.size() + figures.columns().size() + 1]);
+        boolean isHidden = overlaps || (hasKeys && totals.figures() == 0);
+        figures.put(
+                cells,
+                labels.size(),
+                isHidden ? null : totals.total(totals.figures()),
+                isHidden ? null : changes.figure(),
+                stop.coverage());
+        cells[cells.length - 1] = totals.figures();
+        return cells;
+    }
+
+    public Map<String, @Nullable Object> members() {
+        Map<String, @Nullable Object> members = new LinkedHashMap<>();
+        @Nullable Object[] cells = cells(List.of());
+        columns(figures, List.of()).forEach(column -> members.put(column.name(), column.inJson(cells[members.size()])));
+        return members;
+    }
+}

@@ -1,0 +1,134 @@
+package hushcount.server.control.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.orders.Administration;
+import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.LedgerShard;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** The orders that drop a shard's copies wait until nodes that are merely cut off have stopped acknowledging. */
+class WritingOffTest {
+    private final PaperCluster cluster = new PaperCluster(7, 0);
+    private final LedgerShard shard = cluster.state.topology().ledgers().getFirst();
+    private final List<String> members = shard.placement().members();
+
+    @Test
+    void declareLostWaitsOutTheLease() {
+        assertWaits(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+    }
+
+    @Test
+    void abandonDayWaitsOutTheLease() {
+        assertWaits(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
+    }
+
+    @Test
+    void declareLostCanBeRepeatedOnceTheShardHasGoneOn() {
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        AdminRequest order = new AdminRequest.DeclareLost(shard.id(), members.get(2));
+        Administration.Decision first = decide(order);
+        cluster.state = first.next().withAction(new AuditEntry(PaperCluster.START, "root", first.action()));
+        while (cluster.plan()) {
+            cluster.report((_, _) -> List.of());
+            assertThat(decide(order).next()).isSameAs(cluster.state);
+        }
+        LedgerShard whole = cluster.state.topology().ledger(shard.id()).orElseThrow();
+        assertThat(whole.rescue()).isNull();
+        assertThat(decide(order).answer()).isEqualTo(first.answer());
+
+        String other = whole.placement().members().stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        assertThatThrownBy(() -> decide(new AdminRequest.DeclareLost(shard.id(), other)))
+                .hasMessageContaining("has a leader");
+
+        whole.placement().members().stream()
+                .filter(node -> !members.contains(node))
+                .forEach(cluster.down::add);
+        cluster.waitUntilGone();
+        assertThat(decide(order).next().topology().newestRescue())
+                .as("after a second loss")
+                .isGreaterThan(whole.lastRescue());
+    }
+
+    private Administration.Decision decide(AdminRequest order) {
+        return new Administration(cluster.state, cluster.nodeReports, 0, true, (_, _) -> Optional.empty())
+                .decide(order);
+    }
+
+    @Test
+    void anotherSurvivorCanBeNamedOnceTheFirstHasFailedItsCheck() {
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        AdminRequest second = new AdminRequest.DeclareLost(shard.id(), members.getFirst());
+        cluster.down.clear();
+        pass(1);
+        assertThatThrownBy(() -> give(second)).isInstanceOf(Refusal.class);
+
+        cluster.disproven.add(members.get(2));
+        pass(1);
+        give(second);
+        assertThat(cluster.state
+                        .topology()
+                        .ledger(shard.id())
+                        .orElseThrow()
+                        .placement()
+                        .members())
+                .containsExactly(members.getFirst());
+    }
+
+    @Test
+    void anotherSurvivorCanBeNamedOnceTheFirstHasDiedAndItsLeaseIsOut() {
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        AdminRequest second = new AdminRequest.DeclareLost(shard.id(), members.getFirst());
+        cluster.down.clear();
+        cluster.down.add(members.get(2));
+        pass(ClusterView.LEASE.toSeconds());
+        assertThatThrownBy(() -> give(second)).hasMessageContaining("may still be acknowledging");
+
+        pass(10);
+        give(second);
+        assertThat(cluster.state
+                        .topology()
+                        .ledger(shard.id())
+                        .orElseThrow()
+                        .placement()
+                        .members())
+                .containsExactly(members.getFirst());
+    }
+
+    private void assertWaits(AdminRequest order) {
+        pass(1);
+        cluster.down.addAll(members.subList(0, 2));
+        pass(ClusterView.LEASE.toSeconds());
+        assertThatThrownBy(() -> give(order)).hasMessageContaining("may still be acknowledging");
+
+        pass(10);
+        give(order);
+        assertThat(cluster.state.topology().ledgers()).doesNotContain(shard);
+    }
+
+    private void give(AdminRequest order) {
+        cluster.order(order, PaperCluster.START.toEpochMilli(), true);
+    }
+
+    private void pass(long seconds) {
+        for (long second = 0; second < seconds; second++) {
+            cluster.report((_, _) -> List.of());
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package hushcount.server.control.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Parameters;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Agreement;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.settings.Settings;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster's first whole day has a plan, and the next one's is due. */
+class CapPlannerTest {
+    private static final int MIDNIGHT = PaperCluster.FIRST_MINUTE + 60;
+    private static final long DUE_MILLIS = Minutes.startMillis(MIDNIGHT + 23 * 60);
+    private static final long HURRIED_MILLIS = Minutes.startMillis(MIDNIGHT + 23 * 60 + 50);
+    /** The levels up to a demand of 4,096 points. */
+    private static final int LEVELS_REACHED = 11;
+
+    private final PaperCluster cluster = new PaperCluster(3, 0);
+    private final List<CompletableFuture<List<KeyCounts>>> lookUps = new ArrayList<>();
+    private final CapPlanner planner = new CapPlanner(
+            stub(Environment.class, _ -> this.nanos),
+            stub(CounterReader.class, arguments -> {
+                assertThat((int[]) arguments[3]).containsExactly(MIDNIGHT + Activity.MINUTE);
+                lookUps.add(new CompletableFuture<>());
+                return lookUps.getLast();
+            }),
+            cluster.nodeReports);
+    private long nanos;
+    private long nowMillis = DUE_MILLIS;
+
+    private static <T, R> T stub(Class<T> type, Function<Object[], R> answer) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, _, arguments) -> answer.apply(arguments)));
+    }
+
+    @BeforeEach
+    void publishTheEvening() {
+        publish(60);
+    }
+
+    private void publish(int minutes) {
+        int end = cluster.state.progress().nextMinute() + minutes;
+        while (cluster.state.progress().nextMinute() < end) {
+            int left = end - cluster.state.progress().nextMinute();
+            cluster.report((_, _) -> Collections.nCopies(left, new Agreement.Claim(1, 0, 0)));
+            assertThat(cluster.publish()).isTrue();
+        }
+    }
+
+    private Optional<Parameters> afterSeconds(int seconds) {
+        nanos += Duration.ofSeconds(seconds).toNanos();
+        return planner.next(cluster.state, nowMillis);
+    }
+
+    private Parameters answeredWith(long listeners) {
+        lookUps.getLast()
+                .complete(IntStream.range(0, Activity.LEVELS)
+                        .mapToObj(level -> new KeyCounts(1, 0, new long[] {level < LEVELS_REACHED ? listeners : 0}))
+                        .toList());
+        return afterSeconds(0).orElseThrow();
+    }
+
+    @Test
+    void onATestClockItWaitsWhileReleasesAdvanceAndAsksAgainAfterAFailure() {
+        nowMillis = HURRIED_MILLIS;
+        assertThat(afterSeconds(0)).isEmpty();
+        publish(700);
+        assertThat(afterSeconds(9)).isEmpty();
+        publish(Activity.MINUTE - 700);
+        assertThat(afterSeconds(9)).isEmpty();
+        assertThat(lookUps).isEmpty();
+        publish(1);
+        assertThat(afterSeconds(9)).isEmpty();
+        lookUps.getLast().completeExceptionally(new IOException("down"));
+        assertThat(afterSeconds(1)).isEmpty();
+
+        assertThat(answeredWith(10_000).caps().points()).isBetween(4096, 8192);
+    }
+
+    @Test
+    void nearMidnightWithheldReleasesHoldUpThePlanForSecondsOnly() {
+        nowMillis = HURRIED_MILLIS;
+        assertThat(afterSeconds(0)).isEmpty();
+        assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+    }
+
+    @Test
+    void soTheyDoOnceTomorrowsEventsMayCome() {
+        Settings usual = cluster.state.policy().settings();
+        cluster.order(new AdminRequest.ApplyConfig(
+                new Settings(usual.privacy(), usual.lateness(), Duration.ofMinutes(30), 0)));
+        nowMillis = Minutes.startMillis(MIDNIGHT + 23 * 60 + 25);
+        assertThat(afterSeconds(0)).isEmpty();
+        assertThat(afterSeconds(11)).isPresent();
+    }
+
+    @Test
+    void silentCountersDoToo() {
+        nowMillis = HURRIED_MILLIS;
+        publish(Activity.MINUTE + 1);
+        assertThat(afterSeconds(0)).isEmpty();
+        publish(1);
+        assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+    }
+
+    @Test
+    void aSlowCatchUpDoesNotHoldUpADayThatHasBegun() {
+        cluster.useRealClock();
+        long begun = Minutes.startMillis(MIDNIGHT + 24 * 60 + 10);
+        Optional<Parameters> plan = Optional.empty();
+        for (int seconds = 0; seconds < 15 && plan.isEmpty(); seconds += 5) {
+            publish(1);
+            nanos += Duration.ofSeconds(5).toNanos();
+            plan = planner.next(cluster.state, begun);
+        }
+        assertThat(plan)
+                .as("the plan of a day that has begun, after ten seconds")
+                .isPresent();
+    }
+
+    @Test
+    void aReadThatStallsForSecondsDoesNotDecideTheCaps() {
+        publish(Activity.MINUTE + 1);
+        assertThat(afterSeconds(0)).isEmpty();
+        assertThat(afterSeconds(11))
+                .as("a plan without the activity, an hour before it is needed")
+                .isEmpty();
+        lookUps.getLast().completeExceptionally(new IOException("down"));
+        nowMillis = HURRIED_MILLIS - 1;
+        assertThat(afterSeconds(2980)).isEmpty();
+
+        assertThat(answeredWith(10_000).caps().points()).isBetween(4096, 8192);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 24})
+    void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
+        long listeners = 150_000;
+        Duration lateness = Duration.ofHours(latenessHours);
+        cluster.order(new AdminRequest.ApplyConfig(new Settings(Parameters.DEFAULT, lateness, Duration.ZERO, 0)));
+        publish(Activity.MINUTE + 1);
+        assertThat(afterSeconds(0)).isEmpty();
+
+        Parameters day = answeredWith(listeners);
+
+        // Each of the three nodes decides for two thirds of the listeners.
+        assertThat(listeners * 2 / 3 * ListenerBytes.atMost(day, day.caps().points()))
+                .isBetween(PaperCluster.MEMORY_BYTES * 3 / 16, PaperCluster.MEMORY_BYTES * 3 / 10);
+    }
+}

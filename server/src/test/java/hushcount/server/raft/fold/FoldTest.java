@@ -1,0 +1,278 @@
+package hushcount.server.raft.fold;
+
+import static hushcount.server.raft.host.TestGroup.SMALL;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
+import hushcount.fixtures.Lengthy;
+import hushcount.server.raft.host.FailedReads;
+import hushcount.server.raft.host.NumberList;
+import hushcount.server.raft.host.Rig;
+import hushcount.server.raft.host.TestGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Replicas erase without a leader, and come back with all that was acknowledged. */
+@Lengthy
+@Execution(ExecutionMode.CONCURRENT)
+class FoldTest {
+    private static final String FOLDED = "has erased";
+
+    @TempDir
+    Path root;
+
+    private TestGroup group;
+    private String leader;
+    private String follower;
+    private String laggard;
+
+    /** The last acknowledged entries are on two disks, and the leader has one more that is on no other. */
+    @BeforeEach
+    void cutAllApart() throws IOException {
+        group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll();
+        group.assertNothingLost();
+        group.mayStartEmpty = false;
+        group.node(group.leader())
+                .replica()
+                .propose("12345678 a listener".getBytes(US_ASCII))
+                .join();
+        group.assertNothingLost();
+        laggard = group.others(group.leader()).getLast();
+        group.network.isolate(laggard);
+        group.write(5, SMALL);
+        leader = group.leader();
+        follower = group.others(leader).stream()
+                .filter(node -> !node.equals(laggard))
+                .findFirst()
+                .orElseThrow();
+        group.network.cut((_, _) -> true);
+        var _ = group.node(leader).replica().propose(NumberList.entry(-7, SMALL));
+    }
+
+    @AfterEach
+    void stop() {
+        group.close();
+    }
+
+    @Test
+    void aGroupThatHasFoldedEverywhereHealsByItself() {
+        fold(leader, follower, laggard);
+        group.network.heal();
+        group.assertNothingLost();
+    }
+
+    @Test
+    void twoThatKeptRunningGoOnWithoutTheThirdWhoseLastEntryIsDropped() {
+        fold(leader, follower, laggard);
+        group.stop(leader);
+        group.network.heal();
+        group.assertNothingLost();
+        group.start(leader);
+        group.assertNothingLost();
+        assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+    }
+
+    @Test
+    void foldsThatRestartBesideOneCutLinkGoOn() {
+        fold(leader, follower, laggard);
+        group.stopAll();
+        Set<String> apart = Set.of(leader, laggard);
+        group.network.cut((from, to) -> apart.contains(from) && apart.contains(to));
+        group.startAll().write(1, SMALL);
+        group.network.heal();
+        group.assertNothingLost();
+    }
+
+    @Test
+    void twoThatKeptRunningPassOverANewerFoldThatCannotCall() {
+        fold(leader, follower, laggard);
+        goOnWhileMute(leader);
+        assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+    }
+
+    @Test
+    void restartedFoldsPassOverAnEqualOneThatCannotCall() {
+        foldAtOnePlace();
+        group.stopAll();
+        group.startAll();
+        goOnWhileMute("a");
+    }
+
+    /** Its first voter can never copy it. */
+    @Test
+    void anElectedFoldTakesInALateVoter() {
+        foldAtOnePlace();
+        group.stop("c");
+        group.network.dropCallsFrom("a");
+        group.network.cut((_, _) -> false);
+        group.awaitProblem("b", "waiting for the others to copy");
+        group.start("c");
+        goOnWhileMute("a");
+    }
+
+    @Test
+    @KnownBug(ids = "H79", shownBy = "a leader beside a fold that nobody can call")
+    void foldsThatRestartGoOnBesideOneThatNobodyCanCall() {
+        fold(leader, follower, laggard);
+        group.stopAll();
+        group.network.heal();
+        group.network.dropCalls((_, to) -> to.equals(laggard));
+        group.startAll();
+
+        assertThat(Eventually.holdsWithin(
+                        TestGroup.TUNING.longMending(),
+                        () -> group.currentLeader().isPresent()))
+                .as("a leader beside a fold that nobody can call")
+                .isTrue();
+    }
+
+    @Test
+    void aFoldHelpsToReplaceACopyThatCannotReadItsLog() throws IOException {
+        fold(leader);
+        restartWithUnreadableLog(follower);
+        group.start(leader);
+        group.start(laggard);
+        group.assertNothingLost();
+    }
+
+    @Test
+    void aCopyThatCannotReadItsLogIsKeptWhileAFoldAloneAnswers() throws IOException {
+        fold(laggard);
+        FailedReads reads = restartWithUnreadableLog(follower);
+        group.start(laggard);
+        group.awaitProblem(laggard, FOLDED);
+        group.stop(follower);
+        group.start(follower);
+        group.awaitProblem(follower, "it keeps its files");
+
+        reads.end();
+        group.declareDead(leader);
+        group.assertNothingLost();
+    }
+
+    @Test
+    void aLoneFoldGivesWayToTheOthersHistory() {
+        fold(leader);
+        group.network.heal();
+        group.network.isolate(leader);
+        group.write(3, SMALL);
+        group.network.heal();
+        group.assertNothingLost();
+        assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+    }
+
+    @Test
+    void aCopyWithNothingOverdueJoinsTheElection() {
+        fold(follower);
+        group.stop(leader);
+        group.network.heal();
+        group.assertNothingLost();
+    }
+
+    @Test
+    void twoThatRestartAndCannotFoldGoOnBesideAFold() {
+        fold(laggard);
+        group.stop(leader, follower);
+        group.network.heal();
+        for (String node : List.of(leader, follower)) {
+            var machine = new NumberList();
+            machine.failsFolds = true;
+            group.start(node, machine);
+        }
+        group.assertNothingLost();
+    }
+
+    @Test
+    void restartedFoldsWaitForTheThirdUntilItIsDeclaredDead() throws InterruptedException {
+        fold(leader, follower, laggard);
+        group.stopAll();
+        group.network.heal();
+        group.start(follower);
+        group.start(laggard);
+        group.awaitProblem(follower, "waiting to hear from " + leader);
+        group.assertNoLeader();
+        group.declareDead(leader);
+        group.assertNothingLost();
+        group.start(leader);
+        group.assertNothingLost();
+    }
+
+    @Test
+    void anEmptiedCopyDoesNotHelpAShortFoldToWin() throws Exception {
+        fold(leader, follower, laggard);
+        group.stop(leader, follower);
+        group.wipe(follower);
+        group.network.heal();
+        group.start(follower);
+        group.awaitProblem(follower, FOLDED);
+        group.tellOfDeaths(leader);
+        group.assertNoLeader();
+        assertThat(group.status(laggard).problem()).contains(FOLDED);
+        group.start(leader);
+        group.assertNothingLost();
+    }
+
+    @Test
+    void theOperatorCanGoOnFromALoneFold() {
+        fold(follower);
+        group.stop(leader, laggard);
+        group.announce(follower);
+        group.node(follower).replica().continueAlone().join();
+        group.assertNothingLost();
+    }
+
+    private void goOnWhileMute(String node) {
+        group.network.dropCallsFrom(node);
+        group.network.cut((_, _) -> false);
+        group.write(1, SMALL);
+        group.network.heal();
+        group.assertNothingLost();
+    }
+
+    /** The others stay stopped. */
+    private FailedReads restartWithUnreadableLog(String node) throws IOException {
+        group.stopAll();
+        group.network.heal();
+        var reads = new FailedReads(root);
+        for (Path segment : group.files(node, "log_.*")) {
+            reads.strike(segment);
+        }
+        group.start(node);
+        return reads;
+    }
+
+    /** The names then rank the folds. */
+    private void foldAtOnePlace() {
+        group.await("equal logs", () -> {
+            group.network.heal();
+            group.assertNothingLost();
+            group.network.cut((_, _) -> true);
+            group.await("no leader", () -> group.currentLeader().isEmpty());
+            return group.members().stream()
+                            .map(node -> group.status(node).lastIndex())
+                            .distinct()
+                            .count()
+                    == 1;
+        });
+        group.members().forEach(node -> group.node(node).machine().overdue = true);
+        group.members().forEach(node -> group.awaitProblem(node, FOLDED));
+    }
+
+    private void fold(String... nodes) {
+        List.of(nodes).forEach(node -> group.node(node).machine().overdue = true);
+        for (String node : nodes) {
+            group.awaitProblem(node, FOLDED);
+            assertThat(group.logHolds(node, "listener")).isFalse();
+        }
+    }
+}

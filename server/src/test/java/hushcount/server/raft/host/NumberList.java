@@ -1,0 +1,133 @@
+package hushcount.server.raft.host;
+
+import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.FileFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that lists the number at the start of each entry, and answers with its place in the list. */
+public final class NumberList implements ReplicatedMachine {
+    private static final FileFormat FORMAT = new FileFormat("NUMS", 1);
+
+    private final List<Long> numbers = new ArrayList<>();
+    final AtomicBoolean failNextApply = new AtomicBoolean();
+    volatile boolean storesOnly;
+    volatile boolean failsReads;
+    /** Until the next fold. */
+    public volatile boolean overdue;
+
+    public volatile boolean failsFolds;
+
+    /** Is told each place and number that an apply or a restore puts to use. A fold uses none. */
+    public volatile BiConsumer<Integer, Long> onUse = (_, _) -> {};
+
+    public volatile @Nullable Thread restoring;
+    public volatile Remainder beforeWriting = Remainder.NONE;
+    public volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
+
+    public volatile CompletableFuture<?> mayRestore = CompletableFuture.completedFuture(null);
+
+    public static byte[] entry(long number, int bytes) {
+        return ByteBuffer.allocate(bytes).putLong(number).array();
+    }
+
+    static void write(Path directory, List<Long> numbers) throws IOException {
+        try (var output = new ChecksummedOutput(directory.resolve("numbers"), FORMAT)) {
+            for (long number : numbers) {
+                output.writeLong(number);
+            }
+            output.commitUnsynced();
+        }
+    }
+
+    public synchronized List<Long> numbers() {
+        return List.copyOf(numbers);
+    }
+
+    @Override
+    public synchronized byte[] apply(long index, byte[] entry) throws IOException {
+        mayApply.join();
+        if (failsReads) {
+            throw new IOException("Input/output error");
+        }
+        use(ByteBuffer.wrap(entry).getLong());
+        if (failNextApply.getAndSet(false)) {
+            throw new IOException("No space left on device");
+        }
+        return entry(numbers.size() - 1, Long.BYTES);
+    }
+
+    @Override
+    public Remainder snapshot(Path directory) {
+        List<Long> captured = numbers();
+        return () -> {
+            beforeWriting.write();
+            write(directory, captured);
+        };
+    }
+
+    @Override
+    public void restore(Path directory) throws IOException {
+        restoring = Thread.currentThread();
+        mayRestore.join();
+        if (failsReads) {
+            throw new DamagedFileException(directory, "it cannot be read");
+        }
+        List<Long> restored = new ArrayList<>();
+        try (var input = new ChecksummedInput(directory.resolve("numbers"), FORMAT)) {
+            while (input.hasMore()) {
+                restored.add(input.readLong());
+            }
+        }
+        synchronized (this) {
+            reset();
+            restored.forEach(this::use);
+        }
+    }
+
+    @Override
+    public boolean holdsOverdue(Optional<Path> snapshot) {
+        return overdue;
+    }
+
+    @Override
+    public void fold(Optional<Path> snapshot, Entries entries, Path directory) throws IOException {
+        if (failsFolds) {
+            throw new IOException("it lacks the memory");
+        }
+        reset();
+        var folded = new NumberList();
+        if (snapshot.isPresent()) {
+            folded.restore(snapshot.get());
+        }
+        entries.forEach(entry -> folded.apply(0, entry));
+        write(directory, folded.numbers());
+        overdue = false;
+    }
+
+    @Override
+    public boolean storesOnly() {
+        return storesOnly;
+    }
+
+    @Override
+    public synchronized void reset() {
+        numbers.clear();
+    }
+
+    private void use(long number) {
+        onUse.accept(numbers.size(), number);
+        numbers.add(number);
+    }
+}

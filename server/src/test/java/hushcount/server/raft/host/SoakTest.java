@@ -1,0 +1,323 @@
+package hushcount.server.raft.host;
+
+import hushcount.fixtures.Lengthy;
+import hushcount.server.raft.ReplicaStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.ratis.util.function.CheckedConsumer;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
+ * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
+ * In half of the rounds one member only stores, and in half another is away, so that old disks name other voters.
+ */
+@Lengthy
+@Execution(ExecutionMode.CONCURRENT)
+class SoakTest {
+    private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
+    private static final long SEED = Long.getLong("soak.seed", 1);
+
+    private enum Fault {
+        RESTART,
+        RESTART_ALL,
+        EMPTY_DISK,
+        OLD_DISK,
+        DAMAGE,
+        FAILED_APPLY,
+        PARTITION,
+        ONE_WAY,
+        HANDOVER,
+        MOVE,
+        MOVE_CALLED_OFF,
+        ERASE
+    }
+
+    private enum Absence {
+        LONG_SILENCE,
+        CLEAN_RESTART,
+        POWER_CUT
+    }
+
+    @TempDir
+    Path root;
+
+    private @Nullable String rolledBack;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void losesNothingAcknowledged(int size) throws Exception {
+        var random = new Random(31 * SEED + size);
+        var unloads = new Random(SEED);
+        var moves = new Random(31 * SEED - size);
+        soak(size, Integer.getInteger("soak.rounds", 25), group -> {
+            NumberList unloaded = group.node(pick(group.members(), unloads)).machine();
+            unloaded.storesOnly = unloads.nextBoolean();
+            if (size > 2 && random.nextBoolean()) {
+                roundWithADeadMember(group, random, moves);
+            } else {
+                round(group, random);
+            }
+            unloaded.storesOnly = false;
+        });
+    }
+
+    /** Each strikes a group as the random faults before it have left it. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void goesOnThroughFaultsThatLast(int size) throws Exception {
+        var random = new Random(37 * SEED + size);
+        soak(size, Integer.getInteger("soak.rounds", 25) / 3, group -> {
+            round(group, random);
+            group.awaitVoters(group.members());
+            LastingFault fault = pick(List.of(LastingFault.values()), random);
+            LastingFault.Beside beside = pick(List.of(LastingFault.Beside.values()), random);
+            String victim = pick(group.members(), random);
+            String other = pick(group.others(victim), random);
+            System.out.printf(
+                    "%tT group %d: %s on %s, %s of %s%n",
+                    System.currentTimeMillis(), group.id, fault, victim, beside, other);
+            fault.strike(group, beside, victim, other, outsider(group, random));
+            group.members().forEach(group::awaitOpen);
+        });
+    }
+
+    private void soak(int size, int rounds, CheckedConsumer<TestGroup, Exception> play) throws Exception {
+        try (var group = new TestGroup(Rig.ratis(root), NODES.subList(0, size).toArray(String[]::new)).startAll();
+                var writers = new Writers(group)) {
+            group.assertNothingLost();
+            group.mayStartEmpty = false;
+            writers.start();
+            try {
+                for (int round = 0; round < rounds; round++) {
+                    play.accept(group);
+                }
+            } catch (AssertionError e) {
+                // At once, since the other sizes may run for a long time yet.
+                System.out.println(e.getMessage());
+                throw e;
+            }
+            writers.stop();
+            group.assertNothingLost();
+            System.out.printf(
+                    "seed %d, %d members: %d acknowledged, none lost%n", SEED, size, group.acknowledgements());
+        }
+    }
+
+    /** A few overlapping faults, then healing. */
+    private void round(TestGroup group, Random random) throws Exception {
+        String forgetful = pick(group.members(), random);
+        boolean moving = false;
+        for (int step = 0; step < 3 && !moving; step++) {
+            Fault fault = pick(List.of(Fault.values()), random);
+            String node = pick(group.members(), random);
+            moving = fault == Fault.MOVE || fault == Fault.MOVE_CALLED_OFF;
+            strike(group, fault, node, forgetful, random);
+            Thread.sleep(random.nextInt(700));
+        }
+        heal(group);
+        group.write(1, TestGroup.SMALL);
+        group.members().forEach(group::awaitOpen);
+    }
+
+    /** A pair that has restarted with one member on retired files cannot trust the other's either, until those are emptied. */
+    private void heal(TestGroup group) throws IOException {
+        group.network.heal();
+        String old = rolledBack;
+        rolledBack = null;
+        if (old == null || group.members().size() != 2) {
+            return;
+        }
+        String other = group.others(old).getFirst();
+        String refusal = "intact: [%s]; in copied folders, which count only once they are declared moved: [%s]"
+                .formatted(other, old);
+        group.await(
+                "the pair's verdict on " + old,
+                () -> group.isOpen(old) || group.status(other).problem().endsWith(refusal));
+        if (!group.isOpen(old)) {
+            System.out.printf("%tT group %d: %s is emptied%n", System.currentTimeMillis(), group.id, old);
+            restart(group, old, () -> group.wipe(old));
+        }
+    }
+
+    /** The group must work throughout the absence, with the operator's word only if it has no voter left that both remembers and kept running. The faults go on while the member is taken back. */
+    private void roundWithADeadMember(TestGroup group, Random random, Random moves) throws Exception {
+        String away = pick(group.members(), random);
+        List<String> present = group.others(away);
+        String forgetful = pick(present, random);
+        Absence absence = pick(List.of(Absence.values()), random);
+        System.out.printf("%tT group %d: %s of %s%n", System.currentTimeMillis(), group.id, absence, away);
+        switch (absence) {
+            case LONG_SILENCE -> group.stop(away);
+            case CLEAN_RESTART -> {
+                group.stop(away);
+                group.stopCleanly(forgetful);
+                group.backUp(forgetful);
+                group.start(forgetful);
+            }
+            case POWER_CUT -> {
+                group.stopAll();
+                present.forEach(group::start);
+                group.declareDead(away);
+            }
+        }
+        group.awaitVoters(present);
+        strikeTwice(group, present, forgetful, random);
+        group.await("all to pass the gate", () -> {
+            List<ReplicaStatus> statuses = present.stream().map(group::status).toList();
+            if (statuses.stream().anyMatch(status -> status.problem().endsWith("the rest have restarted"))) {
+                group.tellOfDeaths(away);
+            }
+            return group.tryWrite(TestGroup.SMALL) && present.stream().allMatch(group::isOpen);
+        });
+
+        if (moves.nextBoolean()) {
+            moveBeside(group, away, pick(present, moves), outsider(group, moves));
+        }
+
+        if (random.nextInt(4) == 0) {
+            // As many of the voters die as the left-out member can make up for.
+            List<String> dead = group.others(away).subList(0, present.size() / 2);
+            System.out.printf("%tT group %d: %s die as %s returns%n", System.currentTimeMillis(), group.id, dead, away);
+            group.stop(dead.toArray(String[]::new));
+            group.start(away);
+            group.declareDead(dead.toArray(String[]::new));
+            dead.forEach(group::start);
+        } else {
+            group.start(away);
+            strikeTwice(group, group.members(), pick(group.members(), random), random);
+        }
+        group.awaitVoters(group.members());
+        group.members().forEach(group::awaitOpen);
+    }
+
+    /** The dead member keeps its place, and has heard nothing of the newcomer when it returns. */
+    private static void moveBeside(TestGroup group, String dead, String leaving, String joining) {
+        System.out.printf("%tT group %d: %s gives way to %s%n", System.currentTimeMillis(), group.id, leaving, joining);
+        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining))
+                .toList();
+        group.start(joining);
+        group.steer(target, target.stream().filter(node -> !node.equals(dead)).toList());
+        group.announce(target.toArray(String[]::new));
+        group.stop(leaving);
+        group.others(dead).forEach(group::awaitOpen);
+    }
+
+    private void strikeTwice(TestGroup group, List<String> nodes, String forgetful, Random random) throws Exception {
+        for (int step = 0; step < 2; step++) {
+            Fault fault =
+                    pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.MOVE, Fault.MOVE_CALLED_OFF))), random);
+            strike(group, fault, pick(nodes, random), forgetful, random);
+            for (int i = random.nextInt(70); i > 0; i--) {
+                group.running().forEach(id -> group.node(id).replica().changeMembers(group.members()));
+                Thread.sleep(10);
+            }
+        }
+        group.network.heal();
+    }
+
+    private void strike(TestGroup group, Fault fault, String node, String forgetful, Random random) throws Exception {
+        System.out.printf(
+                "%tT group %d: %s on %s, forgetful %s%n", System.currentTimeMillis(), group.id, fault, node, forgetful);
+        switch (fault) {
+            case RESTART -> restart(group, node, () -> group.backUp(node));
+            case RESTART_ALL -> {
+                var running = group.running();
+                group.stopAll();
+                running.forEach(group::start);
+            }
+            case EMPTY_DISK -> restart(group, forgetful, () -> group.wipe(forgetful));
+            case OLD_DISK ->
+                restart(group, forgetful, () -> {
+                    if (Files.exists(group.disk(forgetful + "-old"))) {
+                        group.rollBack(forgetful);
+                        rolledBack = forgetful;
+                    }
+                });
+            case DAMAGE ->
+                restart(group, forgetful, () -> {
+                    var files = group.files(forgetful, "log_.*|numbers|raft-meta.*|\\.label");
+                    files = files.stream()
+                            .filter(file -> file.toFile().length() > 0)
+                            .toList();
+                    if (!files.isEmpty()) {
+                        DamageTest.flipAByte(pick(files, random));
+                    }
+                });
+            case FAILED_APPLY -> group.node(node).machine().failNextApply.set(true);
+            case PARTITION -> group.network.isolate(node);
+            case ONE_WAY -> group.network.cut((from, to) -> from.equals(node) && to.hashCode() % 2 == 0);
+            case HANDOVER ->
+                group.running().forEach(id -> group.node(id).replica().transferLeadership(node));
+            case ERASE -> group.running().forEach(id -> group.node(id).replica().snapshotSoon());
+            case MOVE -> move(group, node, random);
+            case MOVE_CALLED_OFF -> {
+                callOffAMove(group, node, random);
+                move(group, node, random);
+            }
+        }
+    }
+
+    /** The newcomer removes its copy at any point of the move, and may be given it again by the next. */
+    private void callOffAMove(TestGroup group, String leaving, Random random) throws Exception {
+        String joining = outsider(group, random);
+        // Two members first become three. Past that step the newcomer would be half of the group.
+        var staying = group.members().size() > 2 ? group.others(leaving) : group.members();
+        beginMove(group, staying, joining, random);
+        group.node(joining).host().remove(group.id);
+        group.stop(joining);
+        // The move may have been committed. A restart before it is undone would be a second fault, which stops a group.
+        group.changeMembers(group.members().toArray(String[]::new));
+    }
+
+    private static String outsider(TestGroup group, Random random) {
+        return pick(NODES.stream().filter(id -> !group.members().contains(id)).toList(), random);
+    }
+
+    /** Returns the target. */
+    private List<String> beginMove(TestGroup group, List<String> staying, String joining, Random random)
+            throws IOException, InterruptedException {
+        heal(group);
+        group.members().forEach(group::awaitOpen);
+        var target = Stream.concat(staying.stream(), Stream.of(joining)).toList();
+        group.start(joining);
+        for (int i = random.nextInt(100); i > 0; i--) {
+            group.running().forEach(id -> group.node(id).replica().changeMembers(target));
+            Thread.sleep(5);
+        }
+        return target;
+    }
+
+    /** The newcomer may have an old disk, and any node, or all, may restart half-way. */
+    private void move(TestGroup group, String leaving, Random random) throws Exception {
+        var target = beginMove(group, group.others(leaving), outsider(group, random), random);
+        var restarting =
+                group.running().stream().filter(_ -> random.nextBoolean()).toArray(String[]::new);
+        group.stop(restarting);
+        Stream.of(restarting).forEach(group::start);
+        group.changeMembers(target.toArray(String[]::new));
+        group.stop(leaving);
+    }
+
+    private static void restart(TestGroup group, String node, CheckedRunnable<IOException> meanwhile)
+            throws IOException {
+        group.stop(node);
+        meanwhile.run();
+        group.start(node);
+    }
+
+    private static <T> T pick(List<T> choices, Random random) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,74 @@
+package hushcount.server.raft.log;
+
+import static hushcount.server.raft.host.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.raft.host.NumberList;
+import hushcount.server.raft.host.Rig;
+import hushcount.server.raft.host.TestGroup;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log is erased by whole segments, so an erasure may take two snapshots. */
+class SegmentErasureTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aRestartFinishesAnErasureThatHadOnlyItsFirstSnapshot() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
+            group.node(group.leader()).replica().propose(entry).join();
+            group.assertNothingLost();
+            String cutOff = strandAnEntry(group);
+            group.node(cutOff).replica().snapshotSoon();
+            group.await("the first snapshot", () -> group.status(cutOff).snapshotIndex() >= 0);
+            group.stopAll();
+            assertThat(group.logHolds(cutOff, "listener")).isTrue();
+
+            group.network.heal();
+            group.startAll().assertNothingLost();
+            group.await("the entry to be erased", () -> !group.logHolds(cutOff, "listener"));
+            group.await("the mark to go", () -> group.files(cutOff, "erasing").isEmpty());
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aReplicaThatOnlyStoresErasesWhatItsLeaderErased() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            String storing = group.others(group.leader()).getFirst();
+            group.unload(storing);
+            byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
+            group.node(group.leader()).replica().propose(entry).join();
+            group.await("the entry to be logged", () -> group.logHolds(storing, "listener"));
+
+            for (String node : group.others(storing)) {
+                group.node(node).replica().snapshotSoon();
+            }
+            // Later entries share its segment, so deleting whole segments would not do.
+            group.await(
+                    "the entry to be erased",
+                    () -> group.tryWrite(TestGroup.SMALL) && !group.logHolds(storing, "listener"));
+
+            group.setStoresOnly(storing, false);
+            group.assertNothingLost();
+        }
+    }
+
+    /** Cuts off a leader whose log ends in an entry that it cannot commit, so that no snapshot covers its last segment. */
+    private static String strandAnEntry(TestGroup group) {
+        while (true) {
+            String leader = group.leader();
+            group.network.isolate(leader);
+            var proposal = group.node(leader).replica().propose(NumberList.entry(-1, SMALL));
+            group.await("the leader to give up", proposal::isDone);
+            if (group.status(leader).lastIndex() > group.status(leader).appliedIndex()) {
+                return leader;
+            }
+            group.network.heal();
+        }
+    }
+}
