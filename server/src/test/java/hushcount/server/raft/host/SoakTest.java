@@ -1,10 +1,15 @@
 package hushcount.server.raft.host;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import hushcount.fixtures.Lengthy;
+import hushcount.server.peer.Peers;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
  * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
  * In half of the rounds one member only stores, and in half another is away, so that old disks name other voters.
+ * A {@link RaftAudit} checks Raft's own invariants throughout.
  */
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
@@ -53,6 +59,7 @@ class SoakTest {
     @TempDir
     Path root;
 
+    private final RaftAudit audit = new RaftAudit();
     private @Nullable String rolledBack;
 
     @ParameterizedTest
@@ -93,25 +100,78 @@ class SoakTest {
         });
     }
 
+    /** A move's first entry reaches only some of the nodes, the leader is lost, and the network then parts at random. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void electsLeadersInMidMove(int size) throws Exception {
+        var random = new Random(41 * SEED + size);
+        soak(size, Integer.getInteger("soak.rounds", 25) / 3, group -> electInMidMove(group, random));
+        assertThat(audit.leadersInMidChange()).isPositive();
+    }
+
+    private static void electInMidMove(TestGroup group, Random random) throws Exception {
+        group.awaitVoters(group.members());
+        String leaving = pick(group.members(), random);
+        String joining = outsider(group, random);
+        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining))
+                .toList();
+        var behind = new ArrayList<>(group.others(group.leader()));
+        Collections.shuffle(behind, random);
+        behind.subList(group.members().size() / 2 + 1, behind.size()).clear();
+        System.out.printf(
+                "%tT group %d: %s gives way to %s, unknown to %s%n",
+                System.currentTimeMillis(), group.id, leaving, joining, behind);
+
+        group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && behind.contains(to));
+        group.network.cut((from, to) -> behind.contains(from) && behind.contains(to));
+        group.start(joining);
+        group.await("the joint entry", () -> {
+            group.running().forEach(id -> group.node(id).replica().changeMembers(target));
+            return group.running().stream()
+                    .anyMatch(id -> group.status(id).members().containsAll(target)
+                            && group.status(id).members().contains(leaving));
+        });
+        group.network.cut((_, _) -> true);
+        group.await("the leader to give up", () -> group.currentLeader().isEmpty());
+        group.network.cut((from, to) -> behind.contains(from) && behind.contains(to));
+        Thread.sleep(500 + random.nextInt(1500));
+
+        var side = group.running().stream().filter(_ -> random.nextBoolean()).toList();
+        group.network.dropCalls((_, _) -> false);
+        group.network.cut((from, to) -> side.contains(from) != side.contains(to));
+        Thread.sleep(random.nextInt(1500));
+        group.network.heal();
+        group.changeMembers(target.toArray(String[]::new));
+        group.stop(leaving);
+        group.members().forEach(group::awaitOpen);
+    }
+
     private void soak(int size, int rounds, CheckedConsumer<TestGroup, Exception> play) throws Exception {
-        try (var group = new TestGroup(Rig.ratis(root), NODES.subList(0, size).toArray(String[]::new)).startAll();
+        String[] members = NODES.subList(0, size).toArray(String[]::new);
+        try (var group = new TestGroup(audit.watching(Rig.ratis(root)), members);
                 var writers = new Writers(group)) {
-            group.assertNothingLost();
+            group.machines = audit::newMachine;
+            group.startAll().assertNothingLost();
             group.mayStartEmpty = false;
             writers.start();
             try {
                 for (int round = 0; round < rounds; round++) {
                     play.accept(group);
+                    audit.assertNoBreach();
                 }
             } catch (AssertionError e) {
                 // At once, since the other sizes may run for a long time yet.
                 System.out.println(e.getMessage());
+                // A breach is the likelier cause of whatever else went wrong.
+                audit.assertNoBreach();
                 throw e;
             }
             writers.stop();
             group.assertNothingLost();
+            audit.assertNoBreach();
+            audit.assertSawTheGroupWork();
             System.out.printf(
-                    "seed %d, %d members: %d acknowledged, none lost%n", SEED, size, group.acknowledgements());
+                    "seed %d, %d members: %d acknowledged, none lost; %s%n", SEED, size, group.acknowledgements(), audit);
         }
     }
 

@@ -38,6 +38,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -68,6 +69,7 @@ public final class TestGroup implements AutoCloseable {
     private volatile List<String> members;
     public volatile boolean mayStartEmpty = true;
     public Tuning tuning = TUNING;
+    Supplier<NumberList> machines = NumberList::new;
     /** These know so at their next start. */
     final Set<String> neverTookPart = ConcurrentHashMap.newKeySet();
 
@@ -84,7 +86,7 @@ public final class TestGroup implements AutoCloseable {
     }
 
     public Node start(String name) {
-        return start(name, new NumberList());
+        return start(name, machines.get());
     }
 
     public Node start(String name, NumberList machine) {
