@@ -23,7 +23,7 @@ public final class ChecksummedInput extends InputStream {
     public ChecksummedInput(Path file, FileFormat format) throws IOException {
         this(file);
         try {
-            expect(format);
+            format.expect(file, readInt(), readInt());
         } catch (IOException e) {
             source.close();
             throw e;
@@ -38,7 +38,8 @@ public final class ChecksummedInput extends InputStream {
     /** The format's tag with the version that the file has, for a reader that knows several. */
     public static FileFormat formatOf(Path file, FileFormat format) throws IOException {
         try (var input = new ChecksummedInput(file)) {
-            return new FileFormat(format.tag(), input.readVersion(format));
+            format.expectTag(file, input.readInt());
+            return new FileFormat(format.tag(), input.readInt());
         }
     }
 
@@ -100,21 +101,6 @@ public final class ChecksummedInput extends InputStream {
         byte[] bytes = new byte[length];
         readFully(MemorySegment.ofArray(bytes));
         return bytes;
-    }
-
-    private int readVersion(FileFormat format) throws IOException {
-        if (readInt() != format.tagBits()) {
-            throw new DamagedFileException(file, "it is not a " + format.tag() + " file");
-        }
-        return readInt();
-    }
-
-    private void expect(FileFormat format) throws IOException {
-        int version = readVersion(format);
-        if (version != format.version()) {
-            throw new IOException(
-                    "%s has format version %d, and this program reads %d".formatted(file, version, format.version()));
-        }
     }
 
     private void readBlock() throws IOException {

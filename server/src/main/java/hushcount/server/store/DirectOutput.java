@@ -21,8 +21,8 @@ import java.util.concurrent.ArrayBlockingQueue;
  * #finish}, the file may end in up to a block of zeros. Not thread-safe.
  */
 public final class DirectOutput extends OutputStream {
-    private static final OpenOption DIRECT = directOption();
-    private static final int BLOCK_BYTES = 4096;
+    static final OpenOption DIRECT = directOption();
+    static final int BLOCK_BYTES = 4096;
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
     /** Other files' syncs wait behind a write, so it should be short. */
     private static final int WRITE_BYTES = HugePages.BYTES;

@@ -1,7 +1,9 @@
 package hushcount.server.store;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 
 /** What a checksummed file holds: four ASCII characters, and the version of its layout. */
 public record FileFormat(String tag, int version) {
@@ -11,7 +13,22 @@ public record FileFormat(String tag, int version) {
         }
     }
 
-    int tagBits() {
+    /** Throws unless the tag and the version that a file holds are these. */
+    public void expect(Path file, int foundTagBits, int foundVersion) throws IOException {
+        expectTag(file, foundTagBits);
+        if (foundVersion != version) {
+            throw new IOException(
+                    "%s has format version %d, and this program reads %d".formatted(file, foundVersion, version));
+        }
+    }
+
+    void expectTag(Path file, int foundTagBits) throws DamagedFileException {
+        if (foundTagBits != tagBits()) {
+            throw new DamagedFileException(file, "it is not a " + tag + " file");
+        }
+    }
+
+    public int tagBits() {
         return ByteBuffer.wrap(tag.getBytes(StandardCharsets.US_ASCII)).getInt();
     }
 }

@@ -1,0 +1,128 @@
+package hushcount.server.ledger.files;
+
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DirectInput;
+import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** The folder {@code day-N}, with a day's key and files. A snapshot has one of the same name, with links to them. */
+final class DayFolder {
+    private static final String PREFIX = "day-";
+    private static final String KEY = "key";
+
+    private final int day;
+    private final Path path;
+    private final DayKey key;
+    private final SecureRandom random;
+    private final Traffic traffic;
+    private volatile boolean exists;
+    private volatile @Nullable Boolean readsDirectly;
+
+    private DayFolder(Path parent, int day, DayKey key, SecureRandom random, Traffic traffic) {
+        this.day = day;
+        this.path = in(parent, day);
+        this.key = key;
+        this.random = random;
+        this.traffic = traffic;
+    }
+
+    /** Leaves the disk alone until {@link #create}. */
+    static DayFolder planned(Path parent, int day, SecureRandom random, Traffic traffic) {
+        return new DayFolder(parent, day, DayKey.draw(random), random, traffic);
+    }
+
+    /** Makes the folder with a link to a snapshot's key. Empty if that key has been destroyed. */
+    static Optional<DayFolder> linkedTo(Path snapshot, Path parent, int day, SecureRandom random, Traffic traffic)
+            throws IOException {
+        Path keyFile = in(snapshot, day).resolve(KEY);
+        DayKey key = DayKey.readFrom(keyFile).orElse(null);
+        if (key == null) {
+            return Optional.empty();
+        }
+        var folder = new DayFolder(parent, day, key, random, traffic);
+        Files.createLink(Files.createDirectories(folder.path).resolve(KEY), keyFile);
+        folder.exists = true;
+        return Optional.of(folder);
+    }
+
+    /** The day whose folder that is, if it is one. */
+    static OptionalInt dayOf(Path folder) {
+        String name = String.valueOf(folder.getFileName());
+        return name.matches(PREFIX + "\\d{1,9}")
+                ? OptionalInt.of(Integer.parseInt(name.substring(PREFIX.length())))
+                : OptionalInt.empty();
+    }
+
+    static Path keyIn(Path folder) {
+        return folder.resolve(KEY);
+    }
+
+    int day() {
+        return day;
+    }
+
+    /** Does nothing the second time. The key goes into no snapshot before it is on the disk. */
+    void create() throws IOException {
+        if (!exists) {
+            key.writeTo(keyIn(Directories.create(path)));
+            exists = true;
+        }
+    }
+
+    BlockWriter write(StoredFile.Kind kind) throws IOException {
+        return new BlockWriter(path, key, kind, random.nextLong(), traffic);
+    }
+
+    BlockReader read(StoredFile file) throws IOException {
+        Path place = path.resolve(file.name());
+        Boolean direct = readsDirectly;
+        if (direct == null) {
+            direct = DirectInput.worksFor(place);
+            readsDirectly = direct;
+        }
+        return new BlockReader(place, file, key, direct, traffic);
+    }
+
+    void delete(StoredFile file) throws IOException {
+        Files.deleteIfExists(path.resolve(file.name()));
+    }
+
+    /** Links the key and the files into a snapshot, whose sealing then need not read them. */
+    void linkInto(Path snapshot, Collection<StoredFile> files) throws IOException {
+        Path target = Files.createDirectories(in(snapshot, day));
+        link(keyIn(target), keyIn(path));
+        for (StoredFile file : files) {
+            link(target.resolve(file.name()), path.resolve(file.name()));
+            Manifest.vouch(target.resolve(file.name()), file.checksum());
+        }
+    }
+
+    void linkFrom(Path snapshot, StoredFile file) throws IOException {
+        Path source = in(snapshot, day).resolve(file.name());
+        link(path.resolve(file.name()), source);
+        if (Files.size(source) != file.diskBytes()) {
+            throw new DamagedFileException(source, "its size differs from the manifest's");
+        }
+    }
+
+    private static void link(Path link, Path existing) throws IOException {
+        try {
+            Files.createLink(link, existing);
+        } catch (NoSuchFileException e) {
+            throw Files.exists(existing) ? e : new DamagedFileException(existing, "it is missing");
+        }
+    }
+
+    private static Path in(Path parent, int day) {
+        return parent.resolve(PREFIX + day);
+    }
+}

@@ -1,0 +1,130 @@
+package hushcount.server.ledger.files;
+
+import hushcount.privacy.Calibration;
+import hushcount.wire.HashRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Which files make up one day at one moment. It never changes, so a reader that holds one needs no lock.
+ *
+ * @param firstRun the number of the first of the runs, which are numbered in order
+ * @param slots in the order of their ranges, which tile the shard's
+ */
+record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<Run> runs, List<SlotFiles> slots) {
+    /**
+     * The tails may grow to the images' size divided by this. Longer tails make for fewer checkpoints, and slower opening.
+     */
+    private static final int IMAGE_BYTES_A_TAIL_BYTE = 4;
+
+    /** Leaves out the runs that no slot lacks. */
+    DayLayout {
+        long needed = slots.stream().mapToLong(SlotFiles::firstRun).min().orElseThrow();
+        runs = List.copyOf(runs.subList((int) (needed - firstRun), runs.size()));
+        firstRun = needed;
+    }
+
+    static DayLayout empty(Calibration calibration, int effectBytes, HashRange range) {
+        return new DayLayout(
+                calibration, effectBytes, 0, List.of(), List.of(new SlotFiles(range, null, List.of(), 0, 0, 0)));
+    }
+
+    long nextRun() {
+        return firstRun + runs.size();
+    }
+
+    List<Run> runsFrom(long number) {
+        return runs.subList((int) (number - firstRun), runs.size());
+    }
+
+    List<HashRange> ranges() {
+        return slots.stream().map(SlotFiles::range).toList();
+    }
+
+    long tailBytes() {
+        return slots.stream().mapToLong(SlotFiles::tailBytes).sum();
+    }
+
+    Set<StoredFile> files() {
+        return filesOf(runs.stream().map(Run::file), slots);
+    }
+
+    static Set<StoredFile> filesOf(Stream<StoredFile> runs, List<SlotFiles> slots) {
+        Set<StoredFile> files = new LinkedHashSet<>(runs.toList());
+        for (SlotFiles slot : slots) {
+            if (slot.image() != null) {
+                files.add(slot.image().file());
+            }
+            slot.idFiles().forEach(ids -> files.add(ids.file()));
+        }
+        return files;
+    }
+
+    /**
+     * Goes by the day's tails together, and takes the slot whose tail is the longest for its image. So checkpoints come one
+     * at a time and go round the slots, where a limit for each slot would make them all fall due together.
+     */
+    Optional<SlotFiles> dueForCheckpoint(Limits limits) {
+        if (runs.size() > limits.mostRuns()) {
+            return slots.stream().min(Comparator.comparingLong(SlotFiles::firstRun));
+        }
+        long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
+        return tailBytes() > Math.max(limits.leastTailBytes(), imageBytes / IMAGE_BYTES_A_TAIL_BYTE)
+                ? slots.stream().max(Comparator.comparingDouble(slot -> slot.tailBytes() / (slot.imageBytes() + 1.0)))
+                : Optional.empty();
+    }
+
+    /** About the most effects that a part of the range gets before its next checkpoint. */
+    long longestTail(HashRange part, long imageBytes, Limits limits) {
+        var whole = new HashRange(slots.getFirst().range().first(), slots.getLast().range().last());
+        long leastBytes = Ranges.share(limits.leastTailBytes() + limits.runBytes(), part, whole);
+        // The slot whose turn has come has waited twice as long as the average one.
+        return Math.max(leastBytes, 2 * imageBytes / IMAGE_BYTES_A_TAIL_BYTE) / effectBytes;
+    }
+
+    DayLayout withRun(Run run) {
+        return new DayLayout(
+                calibration,
+                effectBytes,
+                firstRun,
+                Stream.concat(runs.stream(), Stream.of(run)).toList(),
+                slots.stream().map(slot -> slot.withRun(run, nextRun())).toList());
+    }
+
+    /** Puts a checkpoint's slots in the place of the one that they came from. A split may have taken a part of it since. */
+    DayLayout withCheckpoint(List<SlotFiles> made) {
+        List<SlotFiles> next = new ArrayList<>();
+        for (SlotFiles slot : slots) {
+            List<SlotFiles> successors = within(slot.range(), made);
+            next.addAll(
+                    successors.isEmpty()
+                            ? List.of(slot)
+                            : successors.stream().map(this::withLaterRuns).toList());
+        }
+        return new DayLayout(calibration, effectBytes, firstRun, runs, List.copyOf(next));
+    }
+
+    DayLayout narrowedTo(HashRange part) {
+        return new DayLayout(calibration, effectBytes, firstRun, runs, within(part, slots));
+    }
+
+    private SlotFiles withLaterRuns(SlotFiles made) {
+        SlotFiles slot = made;
+        for (long number = made.firstRun(); number < nextRun(); number++) {
+            slot = slot.withRun(runs.get((int) (number - firstRun)), number);
+        }
+        return slot;
+    }
+
+    private static List<SlotFiles> within(HashRange part, List<SlotFiles> slots) {
+        return slots.stream()
+                .filter(slot -> Ranges.overlap(slot.range(), part))
+                .map(slot -> slot.narrowedTo(part))
+                .toList();
+    }
+}

@@ -1,0 +1,89 @@
+package hushcount.server.ledger.files;
+
+import hushcount.server.ledger.slot.Effects;
+import java.util.Arrays;
+
+/** The queries that fall into one slot, in a table by id, so that one pass over stored ids serves them all. */
+final class IdSearch {
+    /** Nearly every stored id then meets an empty cell, which the processor predicts. */
+    private static final int CELLS_A_QUERY = 16;
+
+    private static final int LEAST_CELLS = 256;
+
+    private final IdQueries queries;
+    private final int[] indexes;
+    /** A query's index plus one, or zero. */
+    private final int[] cells;
+
+    private final int shift;
+    private int uncounted;
+
+    /** @param indexes in the order of their listeners' hashes */
+    IdSearch(IdQueries queries, int[] indexes) {
+        this.queries = queries;
+        this.indexes = indexes;
+        this.cells = new int[Math.max(LEAST_CELLS, Integer.highestOneBit(indexes.length) * CELLS_A_QUERY)];
+        this.shift = Long.numberOfLeadingZeros(cells.length - 1L);
+        this.uncounted = indexes.length;
+        for (int index : indexes) {
+            int cell = cellOf(queries.listenerHashes[index], queries.ids[index]);
+            while (cells[cell] != 0) {
+                cell = (cell + 1) & (cells.length - 1);
+            }
+            cells[cell] = index + 1;
+        }
+    }
+
+    /** An id is counted only once, so nothing further can change a counted mark. */
+    boolean isDone() {
+        return uncounted == 0;
+    }
+
+    /** The listeners of the queries that are still open, in rising order. */
+    long[] openListeners() {
+        return Arrays.stream(indexes)
+                .filter(this::isOpen)
+                .mapToLong(index -> queries.listenerHashes[index])
+                .toArray();
+    }
+
+    boolean mayFindAnyIn(RunFilter filter) {
+        for (int index : indexes) {
+            if (filter.mayHave(queries.listenerHashes[index], queries.ids[index]) && isOpen(index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void scan(Effects effects) {
+        for (int index = 0; index < effects.count(); index++) {
+            long hash = effects.listenerHash(index);
+            long id = effects.id(index);
+            if (cells[cellOf(hash, id)] != 0) {
+                offer(hash, effects.listenerTag(index), id, effects.mark(index));
+            }
+        }
+    }
+
+    void offer(long listenerHash, int listenerTag, long id, int mark) {
+        for (int cell = cellOf(listenerHash, id); cells[cell] != 0; cell = (cell + 1) & (cells.length - 1)) {
+            int index = cells[cell] - 1;
+            if (queries.ids[index] == id
+                    && queries.listenerHashes[index] == listenerHash
+                    && queries.listenerTags[index] == listenerTag
+                    && isOpen(index)) {
+                queries.marks[index] = mark;
+                uncounted -= Effects.isCounted(mark) ? 1 : 0;
+            }
+        }
+    }
+
+    private boolean isOpen(int index) {
+        return queries.marks[index] == Effects.NO_MARK || !Effects.isCounted(queries.marks[index]);
+    }
+
+    private int cellOf(long listenerHash, long id) {
+        return (int) ((listenerHash ^ id) * 0x9e37_79b9_7f4a_7c15L >>> shift);
+    }
+}

@@ -1,0 +1,114 @@
+package hushcount.server.ledger.files;
+
+import hushcount.server.ledger.files.PendingEffects.Piece;
+import hushcount.server.ledger.slot.Effects;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of consecutive effects, with one section for each slot, so that a slot's part is one read. The index lists the
+ * sections' ranges and lengths. If a slot was halved meanwhile, the section of the whole comes before those of its halves.
+ */
+record Run(StoredFile file, List<Section> sections) {
+    interface Taker {
+        /** The effects are only valid during the call. */
+        void take(Effects effects) throws IOException;
+    }
+
+    static final class Section {
+        final HashRange range;
+        final long offset;
+        final long bytes;
+        /** Made when the section is first read for a leader, so that a follower pays nothing for it. */
+        volatile @Nullable RunFilter filter;
+
+        Section(HashRange range, long offset, long bytes) {
+            this.range = range;
+            this.offset = offset;
+            this.bytes = bytes;
+        }
+    }
+
+    static Run write(DayFolder folder, List<Piece> pieces) throws IOException {
+        Map<HashRange, List<Effects>> bySlot = new LinkedHashMap<>();
+        pieces.forEach(piece ->
+                bySlot.computeIfAbsent(piece.range(), _ -> new ArrayList<>()).add(piece.effects()));
+        List<Section> sections = new ArrayList<>();
+        var index = new ByteWriter();
+        try (BlockWriter writer = folder.write(StoredFile.Kind.RUN)) {
+            for (var slot : bySlot.entrySet()) {
+                long offset = writer.position();
+                for (Effects effects : slot.getValue()) {
+                    writer.write(effects.bytes(), effects.offset(), effects.count() * effects.size());
+                }
+                sections.add(new Section(slot.getKey(), offset, writer.position() - offset));
+                Ranges.write(slot.getKey(), index);
+                index.writeVarint(writer.position() - offset);
+            }
+            return new Run(writer.finish(index.toByteArray()), sections);
+        }
+    }
+
+    static Run open(DayFolder folder, StoredFile file) throws IOException {
+        List<Section> sections = new ArrayList<>();
+        try (BlockReader reader = folder.read(file)) {
+            ByteReader index = reader.readIndex();
+            for (long offset = 0; index.hasRemaining(); offset += sections.getLast().bytes) {
+                sections.add(new Section(Ranges.read(index), offset, index.readVarlong()));
+            }
+        }
+        return new Run(file, sections);
+    }
+
+    /** The sections that may hold effects of the range, the earliest first. */
+    List<Section> sectionsOf(HashRange range) {
+        List<Section> found = new ArrayList<>(1);
+        for (Section section : sections) {
+            if (Ranges.overlap(section.range, range)) {
+                found.add(section);
+            }
+        }
+        return found;
+    }
+
+    /** About how much it holds of the range. It is zero only if there is nothing. */
+    long bytesOf(HashRange range) {
+        long bytes = 0;
+        for (Section section : sectionsOf(range)) {
+            bytes += Ranges.share(section.bytes, Ranges.common(range, section.range), section.range);
+        }
+        return bytes;
+    }
+
+    void read(DayFolder folder, Section section, int effectBytes, Taker taker) throws IOException {
+        try (BlockReader reader = folder.read(file)) {
+            var window = new Window(reader, section.offset, section.offset + section.bytes);
+            while (window.show(effectBytes)) {
+                int count = (window.limit - window.at) / effectBytes;
+                taker.take(new Effects(window.bytes, window.at, count, effectBytes));
+                window.at += count * effectBytes;
+            }
+        }
+    }
+
+    /** As {@link #read}, and leaves the section with a filter. */
+    void readAndFilter(DayFolder folder, Section section, int effectBytes, Taker taker) throws IOException {
+        if (section.filter != null) {
+            read(folder, section, effectBytes, taker);
+            return;
+        }
+        var filter = new RunFilter(section.bytes / effectBytes);
+        read(folder, section, effectBytes, effects -> {
+            filter.add(effects);
+            taker.take(effects);
+        });
+        section.filter = filter;
+    }
+}
