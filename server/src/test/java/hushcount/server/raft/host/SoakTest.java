@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -105,8 +107,14 @@ class SoakTest {
     @ValueSource(ints = {3, 5})
     void electsLeadersInMidMove(int size) throws Exception {
         var random = new Random(41 * SEED + size);
-        soak(size, Integer.getInteger("soak.rounds", 25) / 3, group -> electInMidMove(group, random));
-        assertThat(audit.leadersInMidChange()).isPositive();
+        soak(size, Integer.getInteger("soak.rounds", 25) / 8, group -> {
+            // In some moves the nodes that got the entry are too few to elect anyone.
+            int before = audit.leadersInMidChange();
+            for (int moves = 0; audit.leadersInMidChange() == before; moves++) {
+                assertThat(moves).as("moves without an election in mid-change").isLessThan(50);
+                electInMidMove(group, random);
+            }
+        });
     }
 
     private static void electInMidMove(TestGroup group, Random random) throws Exception {
@@ -122,15 +130,16 @@ class SoakTest {
                 "%tT group %d: %s gives way to %s, unknown to %s%n",
                 System.currentTimeMillis(), group.id, leaving, joining, behind);
 
-        group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && behind.contains(to));
-        group.network.cut((from, to) -> behind.contains(from) && behind.contains(to));
+        // Until the joint entry is written, entries must commit, or the newcomer could not catch up.
+        List<Replica> present = group.members().stream().map(id -> group.node(id).replica()).toList();
+        BooleanSupplier begun = () -> present.stream().anyMatch(replica -> replica.status().members().contains(joining));
+        group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && behind.contains(to) && begun.getAsBoolean());
         group.start(joining);
         group.await("the joint entry", () -> {
-            group.running().forEach(id -> group.node(id).replica().changeMembers(target));
-            return group.running().stream()
-                    .anyMatch(id -> group.status(id).members().containsAll(target)
-                            && group.status(id).members().contains(leaving));
+            present.forEach(replica -> replica.changeMembers(target));
+            return begun.getAsBoolean();
         });
+        Thread.sleep(random.nextInt(200));
         group.network.cut((_, _) -> true);
         group.await("the leader to give up", () -> group.currentLeader().isEmpty());
         group.network.cut((from, to) -> behind.contains(from) && behind.contains(to));
