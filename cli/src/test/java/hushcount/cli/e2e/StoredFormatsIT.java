@@ -88,7 +88,7 @@ class StoredFormatsIT {
     Path work;
 
     static List<Path> releases() throws IOException {
-        return Directories.list(FORMATS);
+        return Directories.list(FORMATS).stream().filter(Files::isRegularFile).toList();
     }
 
     static Stream<Path> releasesOnOneNode() throws IOException {
