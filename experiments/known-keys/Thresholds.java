@@ -6,7 +6,7 @@ import hushcount.cli.plan.Trial;
 import hushcount.cli.plan.UsefulShare;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
-import hushcount.privacy.Landmarks;
+import hushcount.privacy.Estimator;
 import hushcount.privacy.Parameters;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,7 +122,7 @@ public class Thresholds {
     /** Moves each span's counts towards yesterday's share of the region, unless the anchor is 3 deviations from it. */
     static void pull(long[] counts, long[] pulled, double[] stddev, double share, long[] region, double spread) {
         for (int minute = 0; minute < MINUTES; minute++) {
-            int anchor = Landmarks.FROM_MIDNIGHT.anchor(minute);
+            int anchor = Estimator.anchor(minute);
             double expected = share * region[anchor];
             double noise = stddev[anchor] * stddev[anchor];
             double doubt = spread * spread * expected * expected * MINUTES / (anchor + 1) + 2 * expected;

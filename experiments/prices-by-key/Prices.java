@@ -2,7 +2,6 @@ package hushcount.privacy;
 
 import static hushcount.privacy.Tree.MINUTES;
 
-import hushcount.privacy.Landmarks;
 import hushcount.cli.plan.Bounding;
 import hushcount.cli.plan.Diary;
 import hushcount.cli.plan.GeneratedPopulation;
@@ -177,7 +176,7 @@ public final class Prices {
             Estimator estimator = estimator(keyClass, key.group());
             long[] estimated = new long[MINUTES];
             for (int minute = first; minute < MINUTES; minute++) {
-                estimated[minute] = estimator.total(minute, Waypoints.of(Landmarks.FROM_MIDNIGHT, minute, at -> values[at]), values[minute]).value();
+                estimated[minute] = estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]).value();
             }
             estimates.add(key, first, estimated);
             counts.add(key, first, values);
@@ -213,7 +212,7 @@ public final class Prices {
             }
             Estimator.Published tallies = (tier, minute) -> tiers[tier][minute];
             Estimator made = group < 0
-                    ? new Estimator(calibration, Landmarks.FROM_MIDNIGHT, 0, tallies, (position, _) -> position < 3 ? 1_000_000 : 0)
+                    ? new Estimator(calibration, 0, tallies, (position, _) -> position < 3 ? 1_000_000 : 0)
                     : estimator(keyClass, -1).ofGroup(tallies);
             estimators.put(List.of(keyClass, group), made);
             return made;

@@ -1,5 +1,7 @@
 # A72: where listeners stop early, timed keys missed their intervals
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** a model that tried to break the fix of [A63](A63.md), and had not written it. That entry had suspected it.
 
 **How it showed.** In a `replay` of four hours of events, a key of the last hour was 4,088 (3,178 to 4,627) for 5,920. It lay above its interval in all 9 readings from 08:00 on. A steady key held.

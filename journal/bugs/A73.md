@@ -1,5 +1,7 @@
 # A73: soon after heavy listeners came, a key of one hour lay below its interval
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** a model that tried to break the fix of [A63](A63.md), and had not written it. It was shown in simulated days only.
 
 **How it showed.** Listeners of 2,016 events came at 11:00. A key of their first hour lay below its interval in 109 of the 288 readings that were shown.

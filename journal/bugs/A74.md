@@ -1,5 +1,7 @@
 # A74: where listeners came late and stopped before midnight, timed keys missed their intervals
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** a model that tested the fixes of [A63](A63.md) and [A72](A72.md), and had not written them. It showed before A72's fix too.
 
 **How it showed.** With listeners from 13:00 to 21:00, six of eight keys of one hour missed at 21:59 and later: 68,071 (62,794 to 76,143) for 99,840.

@@ -1,5 +1,7 @@
 # A75: a large key lay below its interval where next to nothing was refused
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** the model that wrote the estimator's fixes, while it traced [A77](A77.md). It was shown in simulated days.
 
 **How it showed.** A million light listeners came at 19:00. A key with a twentieth of their first hour lay below its interval in 117 of 321 readings. With 50,000 ordinary listeners from 13:00 it was 58 of 292.

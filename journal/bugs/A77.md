@@ -1,5 +1,7 @@
 # A77: right estimates were null after a burst, although nothing was refused
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** `OfflineIT.planRecommendsCapsThatFitASampleAndSaysThatItIsNotPrivate`, after the fixes of [A73](A73.md) and [A74](A74.md). Its useful share fell from 99.00% to 98.51%, under its limit of 99%. The test was left as it was.
 
 **Causes.** `Estimator.isSpread` asked whether there were events before a landmark, and read that from all tiers, whose noise alone often said yes. A burst was then taken for a late start.

@@ -1,5 +1,7 @@
 # A78: where listeners played in one afternoon shift or in two shifts, timed keys missed their intervals
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** a model that tested the analysts' reads, and had not written them.
 
 | How it showed, with `replay` | Cause | Fix |

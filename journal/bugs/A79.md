@@ -1,5 +1,7 @@
 # A79: while fans repeated a new release, other keys' changes lay below their intervals
 
+**The fix below was withdrawn,** since it changed version 3 of the estimator, under which days have been published.
+
 **Found by** a model that tested the fixes of [A75](A75.md) to [A77](A77.md), and had not written them. It showed before those too.
 
 **How it showed.** At the defaults, 23 to 41 of 85 changes over three hours missed: 28,611 (from 24,511) for 22,749.

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.DoubleUnaryOperator;
-import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * marked as saturated. From version 3 on, so is any that may be several times off: see {@link Estimate#saturated}.
  */
 public final class Estimator {
+    private static final int SPAN = Tree.ANCHOR_SPAN;
+
     /** How far a key's present value must be from the carried one, in standard deviations, to overrule it. */
     private static final double KEY_SURPRISE = 3;
 
@@ -51,7 +53,7 @@ public final class Estimator {
      * In standard deviations. A small audience's estimates are shown just when noise makes its listening look light, so at
      * the usual 1.96 many of those shown would be too low.
      */
-    static final double RULED_OUT = 3;
+    private static final double RULED_OUT = 3;
 
     /** In standard deviations. A group is taken for heavier than everyone on slight evidence, since that only widens intervals. */
     private static final double HEAVIER = 1;
@@ -61,9 +63,6 @@ public final class Estimator {
 
     /** Listeners run out of points, so the last minutes' ratio is up to about this many times that of the day so far. */
     private static final double LATE_OVER_DAY = 6;
-
-    /** A rise that was measured is carried on by at most this many times itself. */
-    private static final double MOST_FURTHER_RISE = 4;
 
     /** How far a share of the counted events that fell in the earlier half is expected to be from the clock's, or everyone's. */
     private static final double EARLY_SHARE_SPREAD = 0.15;
@@ -98,11 +97,8 @@ public final class Estimator {
      * All that the estimates of a minute's running totals need.
      *
      * @param earlierRhythm by the halves of the anchor before
-     * @param cameLate the first listeners came hours after the day began, so its halves show no timing
-     * @param stoppedEarly the last left before halfway, so they show none either
-     * @param paused they played in shifts, so the halves show only in which one a key was played
+     * @param middleRatio where the halves meet
      * @param latestRatio the highest ratio of a key that was played only in the last hours
-     * @param provenRatio every total's interval reaches down to it
      * @param unmeasuredRatio the highest ratio that is not ruled out; 0 if the one used is confirmed
      */
     private record Day(
@@ -111,12 +107,8 @@ public final class Estimator {
             Scaling scaling,
             Rhythm rhythm,
             Rhythm earlierRhythm,
-            boolean cameLate,
-            boolean stoppedEarly,
-            boolean paused,
-            Middle middle,
+            double middleRatio,
             double latestRatio,
-            double provenRatio,
             double anchorVariance,
             boolean fallsShort,
             double unmeasuredRatio,
@@ -125,7 +117,6 @@ public final class Estimator {
 
     private final Calibration calibration;
     private final RuleVersions versions;
-    private final Landmarks landmarks;
     private final int keyIndex;
     private final TallyReader tallies;
     private final HeavyListening heavyListening;
@@ -134,21 +125,18 @@ public final class Estimator {
     private final Map<Integer, Day> days = new HashMap<>();
     private final Map<Integer, Scaling> periods = new HashMap<>();
     private final Map<Integer, Double> refusedInPeriods = new HashMap<>();
-    private final Map<Integer, KeyCapLosses> lossesInPeriods = new HashMap<>();
 
     /**
      * For the main key or a rollup, from the tallies over everyone. It serves keys that belong to no group.
      *
      * @param activity the values of {@link HeavyListening#keys}
      */
-    public Estimator(
-            Calibration calibration, Landmarks landmarks, int keyIndex, Published everyones, Published activity) {
-        this(calibration, landmarks, keyIndex, everyones, new HeavyListening(calibration, activity), null);
+    public Estimator(Calibration calibration, int keyIndex, Published everyones, Published activity) {
+        this(calibration, keyIndex, everyones, new HeavyListening(calibration, activity), null);
     }
 
     private Estimator(
             Calibration calibration,
-            Landmarks landmarks,
             int keyIndex,
             Published published,
             HeavyListening heavyListening,
@@ -156,13 +144,11 @@ public final class Estimator {
         this.heavyListening = heavyListening;
         this.calibration = calibration;
         versions = calibration.versions();
-        this.landmarks = landmarks;
         this.keyIndex = keyIndex;
         this.ofAll = ofAll;
         int owner = Tallies.ownerOf(calibration.parameters(), keyIndex);
         tallies = new TallyReader(
                 calibration,
-                landmarks,
                 new TallyRule(calibration.parameters(), owner),
                 Tallies.indexOf(ofAll == null ? Tallies.ALL_COUNTED : Tallies.GROUP_COUNTED, owner),
                 published,
@@ -170,7 +156,57 @@ public final class Estimator {
     }
 
     public Estimator ofGroup(Published groups) {
-        return new Estimator(calibration, landmarks, keyIndex, groups, heavyListening, this);
+        return new Estimator(calibration, keyIndex, groups, heavyListening, this);
+    }
+
+    /** The last minute so far that ends a span of 32; early in the day, when that would be too far back, the minute. */
+    public static int anchor(int minute) {
+        return minute < 2 * SPAN ? minute : (minute + 1) / SPAN * SPAN - 1;
+    }
+
+    /** The anchor before the minute's own; early in the day, when there is none, its own. */
+    static int earlierAnchor(int minute) {
+        int anchor = anchor(minute);
+        return anchor < 2 * SPAN ? anchor : anchor - SPAN;
+    }
+
+    static int halfway(int minute) {
+        return anchor(anchor(minute) / 2);
+    }
+
+    static int earlierHalfway(int minute) {
+        return halfway(earlierAnchor(minute));
+    }
+
+    /** Between a figure of the earlier anchor and that of the last, which it reaches at the next. */
+    static double glide(double earlier, double latest, int minute) {
+        return earlierAnchor(minute) == anchor(minute)
+                ? latest
+                : earlier + (latest - earlier) * (minute - anchor(minute)) / SPAN;
+    }
+
+    /** The start of about the last eighth of the day so far. */
+    private static int lastEighth(int minute) {
+        return anchor(anchor(minute) * 7 / 8);
+    }
+
+    private static int fiveEighths(int minute) {
+        return Math.min(minute, Math.max(halfway(minute) + SPAN, anchor(anchor(minute) * 5 / 8)));
+    }
+
+    /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads its start. */
+    public static IntStream tallyMinutes(int minute) {
+        int earlier = earlierAnchor(minute);
+        return IntStream.of(
+                halfway(earlier),
+                halfway(minute),
+                fiveEighths(minute),
+                lastEighth(minute),
+                earlierAnchor(earlierAnchor(earlier)),
+                earlierAnchor(earlier),
+                earlier,
+                anchor(minute),
+                minute);
     }
 
     /**
@@ -196,23 +232,19 @@ public final class Estimator {
 
     private Estimate scaled(int minute, Waypoints before, long now, double counted, double variance) {
         Day day = day(minute);
-        Rhythm.Timing timing = day.cameLate
-                ? day.rhythm.afterThinHalf(before.halfway(), counted)
-                : day.rhythm.of(before.halfway(), counted, versions);
+        Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted, versions);
         double excess = versions.estimator() == 1 ? 0 : timing.excess();
         if (versions.estimatesGlide()) {
-            excess = landmarks.glide(
+            excess = glide(
                     day.earlierRhythm
-                            .of(before.earlierHalfway(landmarks, minute), counted, versions)
+                            .of(before.earlierHalfway(), counted, versions)
                             .excess(),
                     excess,
                     minute);
         }
-        Scaling scaling = day.scaling.timed(excess, timing, latestRatio(minute, counted));
+        Scaling scaling = day.scaling.timed(excess, timing, day.latestRatio);
         if (versions.withholdsGuesses()) {
-            scaling = withinShift(day.middle.widen(scaling, timing, before, counted), timing, minute)
-                    .reachingDown(isBoundedByGroup(minute, counted) ? 0 : day.provenRatio)
-                    .assuming(counted - (double) now);
+            scaling = scaling.towards(day.middleRatio, timing).assuming(counted - (double) now);
             // An early key may have stopped, and then nothing that was carried forward is real.
             double carried =
                     before.anchor() == null ? 0 : Math.max(0, counted - (double) Math.max(now, before.anchor()));
@@ -229,11 +261,11 @@ public final class Estimator {
         double noise = square(calibration.stddevOfChange(keyIndex, since, minute));
         double counted = (double) (now - before);
         if (versions.withholdsGuesses()) {
-            Scaling timed = timed(scaling, since, minute, before, between, now);
+            Scaling timed = timed(scaling, since, minute, before, between.halfway(), now);
             double mostRefused =
                     refusedInPeriods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> mostRefused(since, minute));
-            return lossesInPeriods
-                    .computeIfAbsent(since * Tree.MINUTES + minute, _ -> keyCapLossesBetween(since, minute))
+            return day(minute)
+                    .keyCapLosses
                     .widen(timed, (double) before, (double) now, mostRefused)
                     .of(counted, noise, versions);
         }
@@ -251,62 +283,33 @@ public final class Estimator {
     }
 
     /** The ratio grows within a long period, so it matters where in it the key was played. */
-    private Scaling timed(Scaling scaling, int since, int minute, long before, Waypoints between, long now) {
-        Day day = day(minute);
-        if (since >= latestMinutes(day.cameLate, minute)) {
+    private Scaling timed(Scaling scaling, int since, int minute, long before, @Nullable Long halfway, long now) {
+        if (since >= lastEighth(minute)) {
             return scaling;
         }
-        double latestRatio = latestRatio(minute, (double) (now - before));
-        scaling = isBoundedByGroup(minute, (double) (now - before)) ? scaling.reachingDown(0) : scaling;
-        if (day.cameLate) {
-            return scaling.reaching(latestRatio).reachingDown(0);
-        }
         double usualBefore = Math.clamp(shareThrough(since, minute).mean(), 0, 1);
-        if (since < landmarks.halfway(minute)) {
-            Long halfway = between.halfway();
+        if (since < halfway(minute)) {
             Rhythm.Timing timing = rhythmAfter(since, minute, usualBefore, scaling.ratio())
                     .of(halfway == null ? null : Long.valueOf(halfway - before), (double) (now - before), versions);
-            scaling = day.middle.widen(
-                    scaling.timed(timing.excess(), timing, latestRatio), timing, between, (double) now);
-            scaling = withinShift(scaling, timing, minute);
+            scaling = scaling.timed(timing.excess(), timing, day(minute).latestRatio)
+                    .towards(day(minute).middleRatio, timing);
         }
         // No value shows when it was played within a half. One that was unlike its group before may be so there too.
         double expected = usualBefore * (double) now;
         double lean = expected == 0 ? 0 : Math.clamp(1 - (double) before / expected, -1, 1);
         double ratio = scaling.ratio();
         return lean > 0
-                ? scaling.reaching(ratio + lean * (latestRatio - ratio))
+                ? scaling.reaching(ratio + lean * (day(minute).latestRatio - ratio))
                 : scaling.reachingDown(
                         ratio + lean * (ratio - shares(since).trend.ratio()));
     }
 
-    /** A key of the last hours has a high ratio, but it cannot have lost more events than its whole group. */
-    private double latestRatio(int minute, double counted) {
-        Day day = day(minute);
-        return versions.withholdsGuesses()
-                ? Math.min(day.latestRatio, day.mostRefused / Math.max(1, Math.abs(counted)))
-                : day.latestRatio;
-    }
-
-    /** Such a key is so much of its group that the others' ratio says little of its own, which may be none. */
-    private boolean isBoundedByGroup(int minute, double counted) {
-        return latestRatio(minute, counted) < day(minute).latestRatio;
-    }
-
-    /** A key that was played in one shift alone may lie at either end of it. */
-    private Scaling withinShift(Scaling scaling, Rhythm.Timing timing, int minute) {
-        Day day = day(minute);
-        double alone = day.stoppedEarly ? 1 : day.paused ? Math.min(1, Math.max(timing.late(), timing.early())) : 0;
-        return scaling.reachingDown((1 - alone) * scaling.ratio())
-                .reaching((1 + alone * (LATE_OVER_DAY - 1)) * scaling.ratio());
-    }
-
     private Rhythm rhythmAfter(int since, int minute, double usualBefore, double ratio) {
-        Belief early = shareThrough(landmarks.halfway(minute), minute);
+        Belief early = shareThrough(halfway(minute), minute);
         double rest = Math.max(Double.MIN_NORMAL, 1 - usualBefore);
         return new Rhythm(
                 new Belief((early.mean() - usualBefore) / rest, early.variance() / square(rest)),
-                square(calibration.stddevOfChange(keyIndex, since, landmarks.halfway(minute))),
+                square(calibration.stddevOfChange(keyIndex, since, halfway(minute))),
                 1 / shares(minute).keptLately.mean() - 1 - ratio);
     }
 
@@ -319,15 +322,8 @@ public final class Estimator {
             Belief lately = shares.keptLately;
             boolean fallsShort = (everyones != null ? everyones.fallsShort : isDoubted(trend.ratio(), minute))
                     || tallies.surelyExceeds(MOST_SHORTFALL * (1 + trend.ratio()) - 1, minute);
-            var hours = new ListeningHours(
-                    landmarks,
-                    tallies,
-                    minute,
-                    earlier -> shareThrough(earlier, minute).mean());
-            // Where nobody played lately, that share is only everyone's.
-            boolean idle = versions.withholdsGuesses() && hours.isLaterHalfIdle();
-            boolean frozen = fallsShort || isFrozen(kept, kept) || (!idle && isFrozen(lately, kept));
-            double anchorVariance = square(calibration.stddev(keyIndex, landmarks.anchor(minute))
+            boolean frozen = fallsShort || isFrozen(kept, kept) || isFrozen(lately, kept);
+            double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
                     * (1 + trend.growth().mean()));
             double unmeasured = Math.max(
                     everyones == null ? 0 : everyones.unmeasuredRatio,
@@ -335,88 +331,29 @@ public final class Estimator {
             double overflow = tallies.overflow(minute, 1 / kept.mean() - 1);
             Scaling scaling = withoutFew(scaling(trend.ratio(), kept, overflow, frozen), MIDNIGHT, minute)
                     .allowing(unmeasured);
-            Rhythm rhythm = rhythm(landmarks.anchor(minute), minute);
-            boolean cameLate = versions.withholdsGuesses() && hours.beganLate(rhythm);
-            boolean paused = versions.withholdsGuesses() && hours.hasPause();
+            // Without the noise, which hours that nobody played in would make boundless.
+            Scaling afterHalfway = scalingOf(new Belief(
+                    keptShare(halfway(minute), fiveEighths(minute), loosened(kept))
+                            .mean(),
+                    0));
+            Scaling ofLatest = scalingOf(keptShare(lastEighth(minute), minute, loosened(lately)));
+            double latestRatio = Math.max(scaling.ratio(), ofLatest.ratio() + ofLatest.up());
             return new Day(
                     trend,
                     kept,
                     scaling,
-                    rhythm,
-                    rhythm(landmarks.earlierAnchor(minute), minute),
-                    cameLate,
-                    versions.withholdsGuesses() && hours.endedEarly(rhythm),
-                    paused,
-                    middle(kept, minute),
-                    highestOfLatest(cameLate, (paused ? LATE_OVER_DAY : 1) * scaling.ratio(), minute),
-                    Math.max(everyones == null ? 0 : everyones.provenRatio, provenRatio(minute)),
+                    rhythm(anchor(minute), minute),
+                    rhythm(earlierAnchor(minute), minute),
+                    afterHalfway.ratio() - afterHalfway.down(),
+                    versions.withholdsGuesses()
+                            ? Math.max(latestRatio, unmeasuredRatio(lastEighth(minute), minute))
+                            : latestRatio,
                     anchorVariance,
                     fallsShort,
                     unmeasured,
-                    versions.withholdsGuesses() ? keyCapLosses(landmarks.anchor(minute), minute) : KeyCapLosses.UNKNOWN,
+                    versions.withholdsGuesses() ? keyCapLosses(anchor(minute), minute) : KeyCapLosses.UNKNOWN,
                     mostRefused(MIDNIGHT, minute));
         });
-    }
-
-    private double highestOfLatest(boolean cameLate, double least, int minute) {
-        int latest = latestMinutes(cameLate, minute);
-        Scaling ofLatest = scalingOf(keptShare(latest, minute, loosened(shares(minute).keptLately)));
-        double expected = Math.max(least, ofLatest.ratio() + ofLatest.up());
-        if (!versions.withholdsGuesses()) {
-            return expected;
-        }
-        // Where refusals have only just begun, the hours before hold that ratio far below the measured one.
-        double measured =
-                Math.min(highestBetween(latest, minute, Interval.Z_95), CONFIRMED * (1 + ofLatest.ratio()) - 1);
-        return Math.max(
-                expected + furtherRise(cameLate, ofLatest, minute),
-                Math.max(measured, unmeasuredRatio(latest, minute)));
-    }
-
-    /** The highest ratio that the tallies show beyond their noise. The one in use may be that noise and nothing else. */
-    private double provenRatio(int minute) {
-        int anchor = landmarks.anchor(minute);
-        return DoubleStream.of(
-                        tallies.through(anchor).lowestRatio(Interval.Z_95),
-                        tallies.through(minute).lowestRatio(Interval.Z_95),
-                        tallies.between(landmarks.halfway(minute), minute).lowestRatio(Interval.Z_95))
-                .max()
-                .orElseThrow();
-    }
-
-    /** The start of the latest minutes. After a late start, the last eighth may be most of the time that anybody played. */
-    private int latestMinutes(boolean cameLate, int minute) {
-        return cameLate
-                ? Math.max(landmarks.lastEighth(minute), landmarks.earlierAnchor(minute))
-                : landmarks.lastEighth(minute);
-    }
-
-    /** A key that has just begun lies at the very end of the latest minutes, to which the ratio is taken to have risen on. */
-    private double furtherRise(boolean cameLate, Scaling ofLatest, int minute) {
-        int latest = latestMinutes(cameLate, minute);
-        double overLaterHalf =
-                Math.max(0, ofLatest.ratio() - (1 / shares(minute).keptLately.mean() - 1));
-        double times = (double) (minute - latest) / Math.max(1, latest - landmarks.halfway(minute));
-        return overLaterHalf * Math.clamp(times, cameLate ? 1 : 0, MOST_FURTHER_RISE);
-    }
-
-    private Middle middle(Belief kept, int minute) {
-        int halfway = landmarks.halfway(minute);
-        int before = landmarks.beforeHalfway(minute);
-        int end = landmarks.fiveEighths(minute);
-        Belief measured = keptShare(halfway, end, loosened(kept));
-        // Without the noise, which hours that nobody played in would make boundless.
-        Scaling after = scalingOf(new Belief(measured.mean(), 0));
-        boolean played = tallies.between(halfway, end).surelyAll() > 0;
-        double share = shareThrough(halfway, minute).mean()
-                - shareThrough(before, minute).mean();
-        return new Middle(
-                after.ratio() - (played ? scalingOf(measured) : after).down(),
-                tallies.between(before, halfway).lowestRatio(Interval.Z_95),
-                after.ratio() - after.down(),
-                after.ratio() + after.up(),
-                Math.max(0, share),
-                calibration.stddevOfChange(keyIndex, before, halfway));
     }
 
     private KeyCapLosses keyCapLosses(int anchor, int minute) {
@@ -435,16 +372,7 @@ public final class Estimator {
         return new KeyCapLosses(fullCount, ofEveryone + ofGroup, shareOfFew);
     }
 
-    private KeyCapLosses keyCapLossesBetween(int since, int minute) {
-        double before = Math.max(0, tallies.through(since).events());
-        double all = Math.max(1, tallies.through(minute).events());
-        double ratio = shares(minute).trend.ratio();
-        return day(minute)
-                .keyCapLosses
-                .after(keyCapLosses(landmarks.anchor(since), since), before / all, ratio / (1 + ratio));
-    }
-
-    /** A listener's counted events. The more of a group's may be refused beyond everyone's, the nearer it is to the most. */
+    /** A listener's counted events. The more of a group's are refused beyond everyone's, the nearer it is to the most. */
     private double eventsEach(int minute) {
         Caps caps = calibration.parameters().capsOf(keyIndex);
         double most = Math.min(caps.points(), USUAL_EVENTS_OVER_KEY_CAP * caps.perKey());
@@ -457,9 +385,7 @@ public final class Estimator {
         double nearer = surplus == 0
                 ? 0
                 : surplus / (surplus + everyones().shares(minute).trend.ratio());
-        double highest = tallies.through(landmarks.anchor(minute)).highestRatio(Interval.Z_95);
-        double open = ofAll == null ? 0 : 1 - (1 + ofAll.shares(minute).trend.ratio()) / (1 + highest);
-        return usual + Math.max(nearer, open) * Math.max(0, most - usual);
+        return usual + nearer * Math.max(0, most - usual);
     }
 
     private Estimator everyones() {
@@ -481,11 +407,11 @@ public final class Estimator {
     private Shares shares(int minute) {
         return shares.computeIfAbsent(minute, _ -> {
             Shares everyones = ofAll == null ? null : ofAll.shares(minute);
-            Trend trend = Trend.of(calibration, landmarks, tallies, minute, everyones == null ? null : everyones.trend);
+            Trend trend = Trend.of(calibration, tallies, minute, everyones == null ? null : everyones.trend);
             Belief kept = keptShare(MIDNIGHT, minute, everyones == null ? USUAL_KEPT_SHARE : loosened(everyones.kept));
             double usedShare = 1 / (1 + trend.ratio());
             Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
-            return new Shares(trend, kept, keptShare(landmarks.halfway(minute), minute, prior));
+            return new Shares(trend, kept, keptShare(halfway(minute), minute, prior));
         });
     }
 
@@ -498,11 +424,9 @@ public final class Estimator {
 
     /** Where many listeners are known to be far past the caps, it is for the tallies to show that a ratio is not too low. */
     private boolean isDoubted(double ratio, int minute) {
-        return ((heavyListening.isCommon(landmarks.anchor(minute)) || heavyListening.isCommon(minute))
+        return ((heavyListening.isCommon(anchor(minute)) || heavyListening.isCommon(minute))
                         && isUnconfirmed(ratio, minute))
-                || (versions.withholdsGuesses()
-                        && isBelied(ratio, landmarks.anchor(minute))
-                        && isBelied(ratio, minute));
+                || (versions.withholdsGuesses() && isBelied(ratio, anchor(minute)) && isBelied(ratio, minute));
     }
 
     /** The ratio in use is held back against noise, and may stay far below the measured one. */
@@ -517,7 +441,7 @@ public final class Estimator {
 
     /** The ratio in use assumes light listening until the tallies show otherwise. The upper end must not. */
     private double unmeasuredRatio(double ratio, int minute) {
-        int anchor = landmarks.anchor(minute);
+        int anchor = anchor(minute);
         if (versions.withholdsGuesses()) {
             return beyondUsed(deviations -> highestOfDay(minute, deviations), ratio);
         }
@@ -533,12 +457,9 @@ public final class Estimator {
                 answersForItself(minute) ? ownUnmeasuredRatio(since, minute) : 0);
     }
 
-    /** A group's upper ends rest on everyone's tallies only while its own rule out that it loses more. */
+    /** A group's upper ends rest on everyone's tallies, until its own show that it loses more. */
     private boolean answersForItself(int minute) {
-        return ofAll == null
-                || (versions.withholdsGuesses()
-                        && (surplusOverEveryone(minute) > 0
-                                || unmeasuredRatio(shares(minute).trend.ratio(), minute) > 0));
+        return ofAll == null || (versions.withholdsGuesses() && surplusOverEveryone(minute) > 0);
     }
 
     /** How far the group's ratio surely lies above everyone's; 0 if it would hardly move an estimate. */
@@ -547,25 +468,21 @@ public final class Estimator {
             return 0;
         }
         double everyones = ofAll.shares(minute).trend.ratio();
-        double surplus = tallies.through(landmarks.anchor(minute)).lowestRatio(HEAVIER) - everyones;
+        double surplus = tallies.through(anchor(minute)).lowestRatio(HEAVIER) - everyones;
         return surplus > USUAL_SURPLUS * (1 + everyones) ? surplus : 0;
     }
 
     private double ownUnmeasuredRatio(int since, int minute) {
+        double times = Math.min(LATE_OVER_DAY, (minute + 1.0) / Math.max(1, minute - since));
+        TallyReader.Sample period = tallies.between(since, minute);
         return beyondUsed(
-                deviations -> highestBetween(since, minute, deviations),
+                deviations -> Math.min(period.highestRatio(deviations), times * highestOfDay(minute, deviations)),
                 1 / keptBetween(since, minute).mean() - 1);
-    }
-
-    private double highestBetween(int since, int minute, double deviations) {
-        double times = Math.min(LATE_OVER_DAY, landmarks.elapsed(minute) / Math.max(1, minute - since));
-        return Math.min(
-                tallies.between(since, minute).highestRatio(deviations), times * highestOfDay(minute, deviations));
     }
 
     private double highestOfDay(int minute, double deviations) {
         return Math.min(
-                tallies.through(landmarks.anchor(minute)).highestRatio(deviations),
+                tallies.through(anchor(minute)).highestRatio(deviations),
                 tallies.through(minute).highestRatio(deviations));
     }
 
@@ -578,19 +495,18 @@ public final class Estimator {
 
     /** The halves' ratios are read at an anchor, so that their noise does not move large keys every minute. */
     private Rhythm rhythm(int anchor, int minute) {
-        Belief early = shareThrough(landmarks.halfway(anchor), landmarks.anchor(minute));
+        Belief early = shareThrough(halfway(anchor), anchor(minute));
         double since = 1 + shares(minute).trend.growth().mean();
         Shares atAnchor = shares(anchor);
         return new Rhythm(
                 new Belief(early.mean() / since, early.variance() / square(since)),
-                square(calibration.stddev(keyIndex, landmarks.halfway(anchor))),
+                square(calibration.stddev(keyIndex, halfway(anchor))),
                 1 / atAnchor.keptLately.mean() - 1 - atAnchor.trend.ratio());
     }
 
     private Belief shareThrough(int earlier, int minute) {
-        Belief usual = ofAll == null
-                ? new Belief(landmarks.elapsed(earlier) / landmarks.elapsed(minute), 0)
-                : ofAll.shareThrough(earlier, minute);
+        Belief usual =
+                ofAll == null ? new Belief((earlier + 1.0) / (minute + 1), 0) : ofAll.shareThrough(earlier, minute);
         return new Belief(usual.mean(), usual.variance() + square(EARLY_SHARE_SPREAD))
                 .given(tallies.shareThrough(earlier, minute), Trend.TALLY_SURPRISE);
     }

@@ -9,9 +9,8 @@ import static hushcount.privacy.Belief.square;
  * @param fullCount a key's count if all of the group's listeners had played it up to the cap
  * @param shareOfEvents the share of all events that may have been refused by this cap, since no want of points explains it
  * @param shareOfFew the share that was refused to a few very heavy listeners
- * @param shareInPeriod as {@code shareOfEvents}, of the period that is read
  */
-record KeyCapLosses(double fullCount, double shareOfEvents, double shareOfFew, double shareInPeriod) {
+record KeyCapLosses(double fullCount, double shareOfEvents, double shareOfFew) {
     static final KeyCapLosses UNKNOWN = new KeyCapLosses(Double.POSITIVE_INFINITY, 0, 0);
 
     /** A hit is taken to have at least this share of its group's listeners. */
@@ -22,28 +21,6 @@ record KeyCapLosses(double fullCount, double shareOfEvents, double shareOfFew, d
 
     /** If more of all events than this lies on keys that cannot be named, any key may be one of those. */
     private static final double MOST_UNPLACED = 0.5;
-
-    /** A sudden rise may be this many times what is measured of it, since the ratio in use follows it late. */
-    private static final double SUDDEN_RISE = 2;
-
-    /** Without any cause, {@code shareOfEvents} moves by this part of the refused share, which a short period would magnify. */
-    private static final double WOBBLE = 0.04;
-
-    KeyCapLosses(double fullCount, double shareOfEvents, double shareOfFew) {
-        this(fullCount, shareOfEvents, shareOfFew, shareOfEvents);
-    }
-
-    /**
-     * For the period since those earlier losses, which holds more than its share if the repeats began in it.
-     *
-     * @param shareBefore of all events
-     * @param refusedShare of the day's events
-     */
-    KeyCapLosses after(KeyCapLosses earlier, double shareBefore, double refusedShare) {
-        double rise = shareBefore * (shareOfEvents - earlier.shareOfEvents) - WOBBLE * refusedShare;
-        double surplus = rise <= 0 || shareBefore >= 1 ? 0 : SUDDEN_RISE * rise / (1 - shareBefore);
-        return new KeyCapLosses(fullCount, shareOfEvents, shareOfFew, shareOfEvents + surplus);
-    }
 
     /**
      * Widens a period's scaling for a key with these counts at its ends.
@@ -57,11 +34,10 @@ record KeyCapLosses(double fullCount, double shareOfEvents, double shareOfFew, d
         // one.
         double repeats = (1 + from * to) / ((1 - square(from)) * (1 - square(to))) - 1;
         double most = refusedInGroup / Math.max(1, Math.abs(now - before));
-        double shareOfRefused = Math.min(1, shareInPeriod * (1 + 1 / Math.max(Double.MIN_NORMAL, scaling.ratio())));
+        double shareOfRefused = Math.min(1, shareOfEvents * (1 + 1 / Math.max(Double.MIN_NORMAL, scaling.ratio())));
         // A key that is nearly full has lost events of its own.
         double elsewhere = 1 - square(square(to));
         return scaling.reaching(Math.min(most, scaling.ratio() + scaling.up() + repeats))
-                .allowing(scaling.ceiling() > scaling.ratio() ? Math.min(most, scaling.ceiling() + repeats) : 0)
                 .doubting(elsewhere * shareOfRefused)
                 .saturatedIf(elsewhere * Math.max(shareOfEvents, shareOfFew) > MOST_UNPLACED);
     }

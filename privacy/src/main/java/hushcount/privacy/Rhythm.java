@@ -26,7 +26,7 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
     private static final double RUN = 2;
 
     /** With less than this in either half, a key's lean cannot be told. If that is the later half, counts have frozen and are flagged. */
-    static final double LEAST_SHARE = 0.05;
+    private static final double LEAST_SHARE = 0.05;
 
     /**
      * What a key's values say about when it was played.
@@ -77,24 +77,6 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
                 Math.max(0, measured.mean()),
                 Math.max(0, -measured.mean()) * share / (1 - share),
                 parts((double) halfway - expected, counted, share));
-    }
-
-    boolean isEarlierHalfThin() {
-        return earlyShare.mean() < LEAST_SHARE;
-    }
-
-    boolean isLaterHalfThin() {
-        return earlyShare.mean() > 1 - LEAST_SHARE;
-    }
-
-    /** A key that does not surely have the group's share of a thin earlier half may lie anywhere in the later. */
-    Timing afterThinHalf(@Nullable Long halfway, double counted) {
-        double gap = halfway == null || counted == 0
-                ? Double.POSITIVE_INFINITY
-                : Math.abs((double) halfway / counted - earlyShare.mean())
-                        + Interval.Z_95 * Math.sqrt(earlyShare.variance() + halfwayNoise / square(counted));
-        double unlike = gap < earlyShare.mean() ? gap / earlyShare.mean() : 1;
-        return new Timing(0, unlike, unlike, Parts.NONE);
     }
 
     private Parts parts(double surplus, double counted, double share) {

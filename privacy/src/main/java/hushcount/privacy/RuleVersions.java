@@ -46,11 +46,6 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 3;
     }
 
-    /** The first two estimators take every day to have begun at midnight. */
-    public boolean estimatesFollowLateStart() {
-        return estimator >= 3;
-    }
-
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

@@ -40,6 +40,12 @@ record Scaling(
                 .reaching(late);
     }
 
+    /** No value shows when a key was played within a half, so one that leans may lie where the halves meet. */
+    Scaling towards(double middle, Rhythm.Timing timing) {
+        return reachingDown(ratio - Math.min(1, 2 * timing.late()) * (ratio - middle))
+                .reaching(ratio + Math.min(1, 2 * timing.early()) * (middle - ratio));
+    }
+
     /** So many of the counted events were assumed from the group's pace, against the key's present value. */
     Scaling assuming(double events) {
         double scaled = events * (1 + ratio);

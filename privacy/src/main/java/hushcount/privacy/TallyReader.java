@@ -61,7 +61,7 @@ final class TallyReader {
 
         /** The share of all events that was counted. Unlike the ratio, it can be measured when none was. Its variance is that of a share near the given one. */
         Belief keptShare(double kept) {
-            double surelyAll = surelyAll();
+            double surelyAll = events() - CAUTION * Math.sqrt(noise * (1 + cappedNoiseFactor));
             if (surelyAll <= 0) {
                 return Belief.UNKNOWN;
             }
@@ -88,14 +88,6 @@ final class TallyReader {
             return Math.max(0, capped) + deviations * Math.sqrt(noise * cappedNoiseFactor);
         }
 
-        double surelyAll() {
-            return events() - CAUTION * Math.sqrt(noise * (1 + cappedNoiseFactor));
-        }
-
-        double mostEvents(double deviations) {
-            return (double) counted + mostCapped(deviations);
-        }
-
         double shareOfFew() {
             return cappedOfFew <= 0 ? 0 : cappedOfFew / Math.max(cappedOfFew, capped);
         }
@@ -106,7 +98,6 @@ final class TallyReader {
     }
 
     private final Calibration calibration;
-    private final Landmarks landmarks;
     private final TallyRule rule;
     private final int tallyIndex;
     private final Estimator.Published published;
@@ -116,13 +107,11 @@ final class TallyReader {
     /** @param ofAll null if these are everyone's tallies */
     TallyReader(
             Calibration calibration,
-            Landmarks landmarks,
             TallyRule rule,
             int tallyIndex,
             Estimator.Published published,
             @Nullable TallyReader ofAll) {
         this.calibration = calibration;
-        this.landmarks = landmarks;
         this.rule = rule;
         this.tallyIndex = tallyIndex;
         this.published = published;
@@ -153,8 +142,7 @@ final class TallyReader {
     /** The most capped events, for each counted one, that a few listeners can have lost. They may fill every tier. */
     double mostRatioOfFew(int minute) {
         Belief[] tiers = tiersAt(minute);
-        double everyone =
-                listeners(tiers, COUNTED_TIER) * landmarks.elapsed(Tree.MINUTES - 1) / landmarks.elapsed(minute);
+        double everyone = listeners(tiers, COUNTED_TIER) * Tree.MINUTES / (minute + 1);
         double capped = IntStream.range(FIRST_CAPPED_TIER, tiers.length)
                 .mapToDouble(tier ->
                         weight(tier) * rule.capacity(tier) * Math.min(listeners(tiers, tier), MOST_LOOPING * everyone))
@@ -183,7 +171,7 @@ final class TallyReader {
             return through(minute);
         }
         double noise = square(calibration.stddevOfChange(tallyIndex, since, minute));
-        double part = (minute - since) / landmarks.elapsed(minute);
+        double part = (minute - since) / (minute + 1.0);
         Belief[] tiers = new Belief[rule.tiers()];
         for (int tier = 0; tier < tiers.length; tier++) {
             tiers[tier] = new Belief((double) (value(tier, minute) - value(tier, since)), noise);

@@ -32,11 +32,10 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
     private static final double SLIGHT = 0.03;
 
     /** The smaller a group is against the noise, the closer it stays to everyone's trend. */
-    static Trend of(
-            Calibration calibration, Landmarks landmarks, TallyReader tallies, int minute, @Nullable Trend ofAll) {
-        int anchor = landmarks.anchor(minute);
+    static Trend of(Calibration calibration, TallyReader tallies, int minute, @Nullable Trend ofAll) {
+        int anchor = Estimator.anchor(minute);
         double varianceOfChange = square(calibration.stddevOfChange(0, anchor, minute) / calibration.scale(0));
-        Belief usual = ofAll == null ? new Belief((minute - anchor) / landmarks.elapsed(anchor), 0) : ofAll.growth;
+        Belief usual = ofAll == null ? new Belief((double) (minute - anchor) / (anchor + 1), 0) : ofAll.growth;
         long before = tallies.counted(anchor);
         Belief measured = TallyReader.quotient(
                 (double) (tallies.counted(minute) - before), before, square(tallies.scale()) * varianceOfChange, 1);
@@ -47,29 +46,28 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
         Belief prior = ofAll == null
                 ? new Belief(0, square(CAPPED_SPREAD))
                 : new Belief(ofAll.ratio, square(SPREAD * ofAll.ratio));
-        return new Trend(growth, ratio(calibration.versions(), landmarks, tallies, minute, prior), varianceOfChange);
+        return new Trend(growth, ratio(calibration.versions(), tallies, minute, prior), varianceOfChange);
     }
 
     /**
      * A ratio's noise is multiplied by the key's count, so a fresh ratio every minute would make large keys jump. This
      * one glides from the earlier anchor's to the last one's, and yields to the present one only if that clearly differs.
      */
-    private static double ratio(
-            RuleVersions versions, Landmarks landmarks, TallyReader tallies, int minute, Belief prior) {
-        int anchor = landmarks.anchor(minute);
-        Belief earlier = tallies.through(landmarks.earlierAnchor(minute)).ratio();
+    private static double ratio(RuleVersions versions, TallyReader tallies, int minute, Belief prior) {
+        int anchor = Estimator.anchor(minute);
+        Belief earlier = tallies.through(Estimator.earlierAnchor(minute)).ratio();
         Belief latest = tallies.through(anchor).ratio();
         Belief present = tallies.through(minute).ratio();
-        double from = landmarks.earlierAnchor(minute) == anchor ? prior.mean() : shrunk(earlier, prior);
+        double from = Estimator.earlierAnchor(minute) == anchor ? prior.mean() : shrunk(earlier, prior);
         double to = shrunk(latest, prior);
-        double lag = lag(landmarks, tallies, anchor, prior);
+        double lag = lag(tallies, anchor, prior);
         if (versions.estimatesGlide()) {
-            lag = landmarks.glide(lag(landmarks, tallies, landmarks.earlierAnchor(minute), prior), lag, minute);
+            lag = Estimator.glide(lag(tallies, Estimator.earlierAnchor(minute), prior), lag, minute);
         }
         Belief gliding = new Belief(Math.max(0, from + (to - from) * (minute - anchor) / Tree.ANCHOR_SPAN + lag), 0);
         double followed = gliding.given(new Belief(shrunk(present, prior), present.variance()), TALLY_SURPRISE)
                 .mean();
-        if (!versions.estimatesGlide() || landmarks.earlierAnchor(minute) == anchor) {
+        if (!versions.estimatesGlide() || Estimator.earlierAnchor(minute) == anchor) {
             return followed;
         }
         double gap = followed - gliding.mean();
@@ -77,8 +75,8 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
     }
 
     /** The glide is a span behind. A clear rise up to an anchor is taken to go on, which makes up for that. */
-    private static double lag(Landmarks landmarks, TallyReader tallies, int anchor, Belief prior) {
-        Belief earlier = tallies.through(landmarks.earlierAnchor(anchor)).ratio();
+    private static double lag(TallyReader tallies, int anchor, Belief prior) {
+        Belief earlier = tallies.through(Estimator.earlierAnchor(anchor)).ratio();
         Belief latest = tallies.through(anchor).ratio();
         Belief rise =
                 new Belief(shrunk(latest, prior) - shrunk(earlier, prior), earlier.variance() + latest.variance());

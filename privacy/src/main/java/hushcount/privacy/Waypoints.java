@@ -1,41 +1,41 @@
 package hushcount.privacy;
 
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A key's published values at the earlier minutes that the estimate of a running total reads. Each is null if the key was
  * hidden then.
  *
- * @param beforeHalfway about half an hour before {@code halfway}
+ * @param earlierHalfway what {@code halfway} was an anchor earlier
  * @param halfway about halfway through the day so far, which tells when the key was played
  * @param anchor at the last minute with little noise
  */
 public record Waypoints(
-        @Nullable Long beforeHalfway,
+        @Nullable Long earlierHalfway,
         @Nullable Long halfway,
         @Nullable Long anchor) {
     public static final Waypoints NONE = new Waypoints(null, null, null);
 
-    /** Where landmarks lie before the day's {@code first} minute, nothing was counted, and nothing is carried from there. */
-    public Waypoints from(Landmarks landmarks, int first, int minute) {
-        return new Waypoints(
-                landmarks.beforeHalfway(minute) < first ? Long.valueOf(0) : beforeHalfway,
-                landmarks.halfway(minute) < first ? Long.valueOf(0) : halfway,
-                landmarks.anchor(minute) < first ? null : anchor);
+    /** Their minutes of the day, for a total at this one. */
+    public static IntStream minutes(int minute) {
+        return IntStream.of(Estimator.earlierHalfway(minute), Estimator.halfway(minute), Estimator.anchor(minute));
     }
 
-    /** What {@code halfway} was an anchor earlier. */
-    @Nullable
-    Long earlierHalfway(Landmarks landmarks, int minute) {
-        return landmarks.earlierHalfway(minute) == landmarks.halfway(minute) ? halfway : beforeHalfway;
+    /** For a day that began at its minute {@code first}. Nothing was counted before, and nothing is carried from there. */
+    public Waypoints from(int first, int minute) {
+        return new Waypoints(
+                Estimator.earlierHalfway(minute) < first ? Long.valueOf(0) : earlierHalfway,
+                Estimator.halfway(minute) < first ? Long.valueOf(0) : halfway,
+                Estimator.anchor(minute) < first ? null : anchor);
     }
 
     /** From a key's published values by minute of the day. */
-    public static Waypoints of(Landmarks landmarks, int minute, IntFunction<@Nullable Long> published) {
+    public static Waypoints of(int minute, IntFunction<@Nullable Long> published) {
         return new Waypoints(
-                published.apply(landmarks.beforeHalfway(minute)),
-                published.apply(landmarks.halfway(minute)),
-                published.apply(landmarks.anchor(minute)));
+                published.apply(Estimator.earlierHalfway(minute)),
+                published.apply(Estimator.halfway(minute)),
+                published.apply(Estimator.anchor(minute)));
     }
 }

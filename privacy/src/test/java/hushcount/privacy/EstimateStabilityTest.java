@@ -1,6 +1,5 @@
 package hushcount.privacy;
 
-import static hushcount.privacy.Landmarks.FROM_MIDNIGHT;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,15 +86,11 @@ class EstimateStabilityTest {
             Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY + day, CALIBRATION, Fixtures.SECRET));
             long[] counts = Fixtures.published(publisher, Fixtures.key(1), exact.clone());
             Estimator estimator = new Estimator(
-                            CALIBRATION,
-                            FROM_MIDNIGHT,
-                            0,
-                            tallies(publisher, List.of(), counted, capped, 1),
-                            (_, _) -> 0)
+                            CALIBRATION, 0, tallies(publisher, List.of(), counted, capped, 1), (_, _) -> 0)
                     .ofGroup(tallies(publisher, List.of("US"), counted, capped, 0.2));
             long[] estimates = IntStream.range(0, MINUTES)
                     .mapToLong(minute -> estimator
-                            .total(minute, Waypoints.of(FROM_MIDNIGHT, minute, at -> counts[at]), counts[minute])
+                            .total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute])
                             .value())
                     .toArray();
             ofCount.add(counts, exact, raw);

@@ -1,12 +1,10 @@
 package hushcount.privacy;
 
-import static hushcount.privacy.Landmarks.FROM_MIDNIGHT;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +25,7 @@ class EstimatorTest {
 
     private static final TallyRule RULE = new TallyRule(PARAMETERS, 0);
 
-    private final Estimator ofAll =
-            new Estimator(CALIBRATION, FROM_MIDNIGHT, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
+    private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
 
     private static RuleVersions versions(int estimator) {
         return new RuleVersions(estimator, estimator);
@@ -52,39 +49,28 @@ class EstimatorTest {
 
     @Test
     void anchorsEndSpansOfThirtyTwoMinutes() {
-        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(FROM_MIDNIGHT::anchor))
+        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(Estimator::anchor))
                 .containsExactly(0, 63, 63, 63, 95, 639, 1439);
-        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(FROM_MIDNIGHT::earlierAnchor))
+        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(Estimator::earlierAnchor))
                 .containsExactly(0, 63, 63, 63, 63, 607, 1407);
     }
 
     @Test
-    void aDayThatBeganLateIsDividedFromItsFirstMinute() {
-        Landmarks late = Landmarks.of(RuleVersions.NEWEST, 780);
-        assertThat(late.waypointMinutes(780)).containsOnly(780);
-        assertThat(late.waypointMinutes(1439)).containsExactly(1055, 1087, 1439);
-        assertThat(Landmarks.of(SECOND, 780)).isEqualTo(FROM_MIDNIGHT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 780, 800, 1400})
-    void talliesAreReadOnlyAtTheMinutesThatAreAskedFor(int first) {
-        Landmarks landmarks = new Landmarks(first);
+    void talliesAreReadOnlyAtTheMinutesThatAreAskedFor() {
         Set<Integer> read = new HashSet<>();
         Estimator.Published tallies = (tier, minute) -> {
             read.add(minute);
             return tier > 1 ? 0 : 100_000L * (minute + 1);
         };
-        for (int minute = first + 1; minute < MINUTES; minute++) {
-            for (int since : new int[] {first + (minute - first) / 10, first + (minute - first) * 2 / 3, minute - 1}) {
+        for (int minute = 1; minute < MINUTES; minute++) {
+            for (int since : new int[] {minute / 10, minute * 2 / 3, minute - 1}) {
                 read.clear();
-                Estimator estimator = new Estimator(CALIBRATION, landmarks, 0, tallies, (_, _) -> 0).ofGroup(tallies);
+                Estimator estimator = new Estimator(CALIBRATION, 0, tallies, (_, _) -> 0).ofGroup(tallies);
                 estimator.total(minute, steady(1000), 1000);
-                assertThat(landmarks.tallyMinutes(minute)).containsAll(read);
+                assertThat(Estimator.tallyMinutes(minute)).containsAll(read);
                 estimator.change(since, minute, 1000, steady(1000), 1000);
-                assertThat(IntStream.of(since, minute).flatMap(landmarks::tallyMinutes))
+                assertThat(IntStream.of(since, minute).flatMap(Estimator::tallyMinutes))
                         .containsAll(read);
-                assertThat(Collections.min(read)).isGreaterThanOrEqualTo(first);
             }
         }
     }
@@ -101,7 +87,7 @@ class EstimatorTest {
 
     @Test
     void aSuddenFloodOfCappedEventsIsFollowed() {
-        assertThat(refused(new Estimator(CALIBRATION, FROM_MIDNIGHT, 0, tallies(1e9, 1e9, 0, 5e8), (_, _) -> 0)))
+        assertThat(refused(new Estimator(CALIBRATION, 0, tallies(1e9, 1e9, 0, 5e8), (_, _) -> 0)))
                 .isCloseTo(1 / 3.0, within(0.001));
     }
 
@@ -114,8 +100,8 @@ class EstimatorTest {
 
     @Test
     void withoutNoiseOrCappedEventsTheEstimateIsTheCount() {
-        Estimator exact = new Estimator(
-                Calibration.of(PARAMETERS.withEpsilon(1e7)), FROM_MIDNIGHT, 0, tallies(30, 90, 0, 0), (_, _) -> 0);
+        Estimator exact =
+                new Estimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, tallies(30, 90, 0, 0), (_, _) -> 0);
         assertThat(LongStream.of(0, 7, 8, 1L << 40)
                         .map(count ->
                                 exact.total(MINUTE, steady(count / 2), count).value()))
@@ -128,7 +114,7 @@ class EstimatorTest {
     void aLargeKeysIntervalAllowsForBiasWhereEventsAreRefused() {
         Estimate estimate = ofAll.total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat((double) estimate.high() / estimate.value()).isBetween(1.04, 1.2);
-        Estimate uncapped = new Estimator(CALIBRATION, FROM_MIDNIGHT, 0, tallies(1e9, 1.02e9, 0, 0), (_, _) -> 0)
+        Estimate uncapped = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 0, 0), (_, _) -> 0)
                 .total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat((double) uncapped.high() / uncapped.value()).isBetween(1.0, 1.003);
     }
@@ -213,7 +199,7 @@ class EstimatorTest {
         };
         Estimator.Published tallies = tallies(listeners, listeners, 0, 0);
         assertThat(IntStream.range(0, 4000))
-                .noneMatch(draw -> new Estimator(calibration, FROM_MIDNIGHT, 0, tallies, activity.apply(draw))
+                .noneMatch(draw -> new Estimator(calibration, 0, tallies, activity.apply(draw))
                         .total(MINUTE, steady(listeners), listeners)
                         .unbounded());
     }
@@ -224,8 +210,8 @@ class EstimatorTest {
         int index = Tallies.indexOf(Tallies.ALL_COUNTED, 0);
         Estimator.Published tallies =
                 (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
-        Estimator estimator = new Estimator(
-                Calibration.of(PARAMETERS.withVersions(versions(version))), FROM_MIDNIGHT, 0, tallies, (_, _) -> 0);
+        Estimator estimator =
+                new Estimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, tallies, (_, _) -> 0);
         assertThat(estimator.total(MINUTE, steady(100), 100).unbounded()).isEqualTo(flagged);
     }
 

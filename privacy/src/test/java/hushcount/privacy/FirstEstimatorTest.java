@@ -1,6 +1,5 @@
 package hushcount.privacy;
 
-import static hushcount.privacy.Landmarks.FROM_MIDNIGHT;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,11 +26,10 @@ class FirstEstimatorTest {
                 Fixtures.roughSeries(random, pace / 5, 7000), Fixtures.roughSeries(random, pace / 10, 7000)
             };
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
-            Estimator ofAll =
-                    new Estimator(FIRST, FROM_MIDNIGHT, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
+            Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
             Estimator ofGroup = ofAll.ofGroup((tier, minute) -> groups[tier][minute]);
             for (int minute = 0; minute < MINUTES; minute++) {
-                Waypoints before = Waypoints.of(FROM_MIDNIGHT, minute, at -> key[at]);
+                Waypoints before = Waypoints.of(minute, at -> key[at]);
                 hash = 31 * hash + ofAll.total(minute, before, key[minute]).value();
                 hash = 31 * hash + ofGroup.total(minute, before, key[minute]).value();
                 hash = 31 * hash

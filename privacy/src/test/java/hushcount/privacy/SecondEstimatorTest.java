@@ -1,6 +1,5 @@
 package hushcount.privacy;
 
-import static hushcount.privacy.Landmarks.FROM_MIDNIGHT;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,11 +28,7 @@ class SecondEstimatorTest {
             long[][] levels = series(900, pace / 10, pace / 40);
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
             Estimator ofAll = new Estimator(
-                    SECOND,
-                    FROM_MIDNIGHT,
-                    0,
-                    (tier, minute) -> everyones[tier][minute],
-                    (level, minute) -> levels[level / 3][minute]);
+                    SECOND, 0, (tier, minute) -> everyones[tier][minute], (level, minute) -> levels[level / 3][minute]);
             for (Estimator estimator : List.of(ofAll, ofAll.ofGroup((tier, minute) -> groups[tier][minute]))) {
                 for (int minute = 1; minute < MINUTES; minute++) {
                     read(estimator, key, minute);
@@ -44,11 +39,11 @@ class SecondEstimatorTest {
     }
 
     private void read(Estimator estimator, long[] key, int minute) {
-        Waypoints waypoints = Waypoints.of(FROM_MIDNIGHT, minute, at -> key[at]);
+        Waypoints waypoints = Waypoints.of(minute, at -> key[at]);
         add(estimator.total(minute, waypoints, key[minute]));
         add(estimator.total(
                 minute,
-                Waypoints.of(FROM_MIDNIGHT, minute, at -> key[Math.min(at, LAST_PLAYED)]),
+                Waypoints.of(minute, at -> key[Math.min(at, LAST_PLAYED)]),
                 key[Math.min(minute, LAST_PLAYED)]));
         add(estimator.total(minute, Waypoints.NONE, key[minute]));
         for (int since : new int[] {minute / 4, Math.max(0, minute - 60)}) {

@@ -23,7 +23,6 @@ final class SimulatedDay {
     private final long[] countedLooped = new long[MINUTES];
     private final Additions additions = new Additions();
     private final Calibration calibration;
-    private final Landmarks landmarks;
     private final double scale;
     private final Publisher publisher;
     private final long[] raw;
@@ -63,12 +62,12 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare) {
-        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, 0, Hours.between(0, MINUTES));
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, Hours.between(0, MINUTES));
     }
 
-    /** As a cluster's first day: it is published from one minute on, and nobody plays before the other. */
+    /** Nobody plays before the minute, as on a cluster's first day. */
     static SimulatedDay beginningAt(
-            int firstMinute, int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
+            int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
         return new SimulatedDay(
                 calibration,
                 meanEvents,
@@ -78,7 +77,6 @@ final class SimulatedDay {
                 0,
                 0,
                 0,
-                firstMinute,
                 Hours.between(firstPlayed, MINUTES));
     }
 
@@ -90,7 +88,7 @@ final class SimulatedDay {
 
     static SimulatedDay playedIn(
             Hours hours, Calibration calibration, int meanEvents, double listeners, int draw, double hitShare) {
-        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, 0, hours);
+        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, hours);
     }
 
     /** Nobody plays from this minute on. */
@@ -107,9 +105,7 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare,
-            int firstMinute,
             Hours hours) {
-        landmarks = Landmarks.of(calibration.versions(), firstMinute);
         this.calibration = calibration;
         SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
@@ -155,7 +151,6 @@ final class SimulatedDay {
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
         return new Estimator(
                 calibration,
-                landmarks,
                 0,
                 tallies(List.of(), audiences),
                 (position, minute) -> activity[levels.get(position)][minute]);
@@ -204,7 +199,7 @@ final class SimulatedDay {
     }
 
     Estimate total(int minute) {
-        return estimator.total(minute, Waypoints.of(landmarks, minute, at -> counts[at]), counts[minute]);
+        return estimator.total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 
     record Reading(long raw, Estimate estimate) {}
@@ -226,7 +221,7 @@ final class SimulatedDay {
         Reading at(int minute) {
             return new Reading(
                     raws[minute],
-                    estimator.total(minute, Waypoints.of(landmarks, minute, at -> values[at]), values[minute]));
+                    estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
         }
 
         Reading between(int since, int minute) {
@@ -236,7 +231,7 @@ final class SimulatedDay {
                             since,
                             minute,
                             values[since],
-                            Waypoints.of(landmarks, minute, at -> values[at]),
+                            Waypoints.of(minute, at -> values[at]),
                             values[minute]));
         }
     }
@@ -284,6 +279,6 @@ final class SimulatedDay {
 
     Estimate change(int since, int minute) {
         return estimator.change(
-                since, minute, counts[since], Waypoints.of(landmarks, minute, at -> counts[at]), counts[minute]);
+                since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 }

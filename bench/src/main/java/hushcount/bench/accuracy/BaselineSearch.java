@@ -5,7 +5,7 @@ import static hushcount.privacy.Tree.MINUTES;
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.UsefulShare;
-import hushcount.privacy.Landmarks;
+import hushcount.privacy.Estimator;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -134,7 +134,7 @@ final class BaselineSearch {
     /** Goes backwards, so that each anchor is read before it is replaced. */
     private static void estimate(long[] reported, int first, long[] groupRaw, long[] groupCounted) {
         for (int minute = MINUTES - 1; minute >= first; minute--) {
-            int from = Landmarks.FROM_MIDNIGHT.anchor(minute) < first ? minute : Landmarks.FROM_MIDNIGHT.anchor(minute);
+            int from = Estimator.anchor(minute) < first ? minute : Estimator.anchor(minute);
             reported[minute] = Math.round((double) reported[from] * groupRaw[minute] / Math.max(1, groupCounted[from]));
         }
     }

@@ -7,7 +7,6 @@ import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.HeavyListening;
 import hushcount.privacy.KnownKeys;
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
@@ -168,7 +167,7 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        return Waypoints.of(Landmarks.FROM_MIDNIGHT, minute, at -> at < readableFrom ? null : counts[at]);
+        return Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]);
     }
 
     private Estimator estimatorFor(int groupOfKey) {
@@ -180,8 +179,7 @@ public final class Releases {
         Estimator estimator = estimators.get(new Group(group, preferred));
         if (estimator == null) {
             estimator = group == groups
-                    ? new Estimator(
-                            calibration, Landmarks.FROM_MIDNIGHT, keyIndex, tallies(0, group, List.of()), activity())
+                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(new Group(group, preferred), estimator);
         }

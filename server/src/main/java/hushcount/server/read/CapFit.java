@@ -68,14 +68,10 @@ public final class CapFit {
                 .flatMap(preferred -> Tallies.keys(release.parameters(), 0, List.of(), preferred).stream())
                 .toList();
         Fetch tallies = new Fetch(
-                counters,
-                release,
-                keys,
-                release.landmarks().tallyMinutes(minute).map(each -> midnight + each));
+                counters, release, keys, Estimator.tallyMinutes(minute).map(each -> midnight + each));
         tallies.await(env, FOR_TALLIES);
         double refused = new Estimator(
                         release.calibration(),
-                        release.landmarks(),
                         0,
                         (tier, at) -> IntStream.iterate(tier, key -> key < keys.size(), key -> key + tiers)
                                 .mapToLong(key -> Objects.requireNonNullElse(tallies.count(key, midnight + at), 0L))

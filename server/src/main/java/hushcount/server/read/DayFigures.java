@@ -5,7 +5,6 @@ import hushcount.privacy.Estimator;
 import hushcount.privacy.HeavyListening;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
@@ -32,7 +31,6 @@ final class DayFigures {
     private final Release release;
     private final List<byte[]> keys;
     private final int midnight;
-    private final Landmarks landmarks;
     private final List<byte[]> tallyKeys = new ArrayList<>();
     private final Map<Group, Estimator> byGroup = new HashMap<>();
     private final Map<Noise, Double> stddevs = new HashMap<>();
@@ -46,7 +44,6 @@ final class DayFigures {
         this.release = release;
         this.keys = keys;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
-        landmarks = release.landmarks();
         Parameters parameters = release.parameters();
         PreferredKeys.Filter preferences = release.calibration().preferences();
         estimators = keys.stream()
@@ -57,7 +54,7 @@ final class DayFigures {
                         preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
-                .flatMap(minute -> landmarks.tallyMinutes(minute - midnight))
+                .flatMap(minute -> Estimator.tallyMinutes(minute - midnight))
                 .map(minute -> midnight + minute);
         tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
     }
@@ -70,7 +67,6 @@ final class DayFigures {
             estimator = group.values.isEmpty()
                     ? new Estimator(
                             release.calibration(),
-                            landmarks,
                             group.keyIndex,
                             published,
                             want(HeavyListening.keys(release.parameters())))
@@ -96,19 +92,19 @@ final class DayFigures {
     IntStream waypointMinutes(int minute) {
         return estimators.isEmpty()
                 ? IntStream.empty()
-                : landmarks.waypointMinutes(minute - midnight).map(ofDay -> midnight + ofDay);
+                : Waypoints.minutes(minute - midnight).map(ofDay -> midnight + ofDay);
     }
 
     /** @param published by minute */
     Waypoints waypoints(int minute, IntFunction<@Nullable Long> published) {
         return estimators.isEmpty()
                 ? Waypoints.NONE
-                : Waypoints.of(landmarks, minute - midnight, ofDay -> published.apply(midnight + ofDay));
+                : Waypoints.of(minute - midnight, ofDay -> published.apply(midnight + ofDay));
     }
 
     Figure total(int key, int minute, Waypoints waypoints, long count) {
         int ofDay = minute - midnight;
-        Waypoints before = waypoints.from(landmarks, release.firstReadOfDay() - midnight, ofDay);
+        Waypoints before = waypoints.from(release.firstReadOfDay() - midnight, ofDay);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
                 estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));

@@ -1,7 +1,6 @@
 package hushcount.server.read;
 
 import hushcount.privacy.Calibration;
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
@@ -25,10 +24,6 @@ public record Release(View view, View.Published day, int minute) {
 
     int firstReadOfDay() {
         return day.day().firstReadMinute();
-    }
-
-    Landmarks landmarks() {
-        return day.day().landmarks();
     }
 
     Topology topology() {

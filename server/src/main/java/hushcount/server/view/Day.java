@@ -3,9 +3,7 @@ package hushcount.server.view;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
-import hushcount.privacy.Landmarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -75,7 +73,7 @@ public record Day(
 
     /** For a day that turns out to have begun later. What an older release has answered of it stays. */
     public Day beginningNoEarlierThan(int minute) {
-        boolean knewItsStart = plan.calibration().versions().estimatesFollowLateStart();
+        boolean knewItsStart = plan.calibration().versions().estimator() >= 3;
         return minute <= firstMinute ? this : withFirstMinutes(minute, knewItsStart ? 0 : firstReadMinute());
     }
 
@@ -134,11 +132,6 @@ public record Day(
                 closed,
                 closing,
                 givenUpShards);
-    }
-
-    /** They follow from its first minute, which is kept with it through every restore, so its estimates never change. */
-    public Landmarks landmarks() {
-        return Landmarks.of(plan.calibration().versions(), Minutes.ofDay(firstMinute));
     }
 
     public int number() {

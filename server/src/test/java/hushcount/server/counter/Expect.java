@@ -99,7 +99,7 @@ final class Expect {
                         reference.published(key, minute),
                         rising && !isHidden(key, since) ? reference.published(key, since) : 0,
                         rising && isHidden(key, since),
-                        Waypoints.of(day.day().landmarks(), Minutes.ofDay(minute), at -> shownAt(key, at))))
+                        Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
                 .toList();
     }
 

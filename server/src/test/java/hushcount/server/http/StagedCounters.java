@@ -138,8 +138,7 @@ final class StagedCounters implements CounterReader {
                         count(publisher, key, minute),
                         since == null || isHidden(day, key, since) ? 0 : count(publisher, key, since),
                         since != null && isHidden(day, key, since),
-                        Waypoints.of(
-                                day.day().landmarks(), minute - midnight, at -> count(publisher, key, midnight + at))));
+                        Waypoints.of(minute - midnight, at -> count(publisher, key, midnight + at))));
     }
 
     @Override

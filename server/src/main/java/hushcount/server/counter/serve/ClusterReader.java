@@ -104,13 +104,7 @@ public final class ClusterReader implements CounterReader {
             Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
         int earlier = since == null ? Scan.NO_MINUTE : minuteOfDay(day, since);
         Scan scan = new Scan(
-                day.day().landmarks(),
-                minuteOfDay(day, minute),
-                earlier,
-                filter,
-                false,
-                new Row(after, 0, 0),
-                pageRowsOfShard(day.proof()));
+                minuteOfDay(day, minute), earlier, filter, false, new Row(after, 0, 0), pageRowsOfShard(day.proof()));
         return page(topology, day.proof(), scan);
     }
 
@@ -158,14 +152,7 @@ public final class ClusterReader implements CounterReader {
         if (n < 1 || n > MOST_TOP_ROWS) {
             throw new IllegalArgumentException("a top has 1 to " + MOST_TOP_ROWS + " rows");
         }
-        Scan first = new Scan(
-                day.day().landmarks(),
-                minuteOfDay(day, minute),
-                since,
-                filter,
-                true,
-                null,
-                topRowsOfShard(day.proof(), n));
+        Scan first = new Scan(minuteOfDay(day, minute), since, filter, true, null, topRowsOfShard(day.proof(), n));
         return largest(topology, day.proof(), first, n, new ArrayList<>());
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Waypoints;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Row;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param after rows up to this one are left out
  */
 record Scan(
-        Landmarks landmarks,
         int minute,
         int since,
         KeyFilter filter,
@@ -65,14 +63,11 @@ record Scan(
     }
 
     Scan continuedAfter(Row last, int nextLimit) {
-        return new Scan(landmarks, minute, since, filter, largestFirst, last, nextLimit);
+        return new Scan(minute, since, filter, largestFirst, last, nextLimit);
     }
 
     byte[] encode() {
-        ByteWriter out = new ByteWriter()
-                .writeVarint(landmarks.first())
-                .writeVarint(minute)
-                .writeInt(since);
+        ByteWriter out = new ByteWriter().writeVarint(minute).writeInt(since);
         out.writeVarint(filter.keyIndex()).writeVarint(filter.fields().size());
         filter.fields().forEach((field, value) -> out.writeVarint(field).writeString(value));
         out.writeVarint(filter.details().size());
@@ -87,7 +82,6 @@ record Scan(
     }
 
     static Scan decode(ByteReader in) {
-        Landmarks landmarks = new Landmarks(in.readVarint());
         int minute = in.readVarint();
         int since = in.readInt();
         int keyIndex = in.readVarint();
@@ -102,7 +96,7 @@ record Scan(
         KeyFilter filter = new KeyFilter(keyIndex, fields, in.readString(), in.readString(), in.readVarint(), details);
         boolean largestFirst = in.readBoolean();
         int limit = in.readVarint();
-        return new Scan(landmarks, minute, since, filter, largestFirst, in.hasRemaining() ? readRow(in) : null, limit);
+        return new Scan(minute, since, filter, largestFirst, in.hasRemaining() ? readRow(in) : null, limit);
     }
 
     private static void writeRow(ByteWriter out, Row row) {
@@ -110,7 +104,7 @@ record Scan(
                 .writeSignedVarint(row.count())
                 .writeSignedVarint(row.earlier())
                 .writeBoolean(row.hiddenEarlier());
-        writeOptional(out, row.waypoints().beforeHalfway());
+        writeOptional(out, row.waypoints().earlierHalfway());
         writeOptional(out, row.waypoints().halfway());
         writeOptional(out, row.waypoints().anchor());
     }

@@ -52,9 +52,7 @@ final class ShardRelease {
         keys = bytes.toByteArray();
         counts = published(listed, scan.minute());
         if (parameters.estimation().enabled()) {
-            scan.landmarks()
-                    .waypointMinutes(scan.minute())
-                    .forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
+            Waypoints.minutes(scan.minute()).forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
         }
         shownFrom = new int[listed.size()];
         Arrays.setAll(shownFrom, row -> anyKey ? 0 : listed.listedAt(row));
@@ -82,13 +80,12 @@ final class ShardRelease {
         byte[] key = row.key();
         int index = firstAfter(key) - 1;
         boolean hiddenEarlier = scan.since() != Scan.NO_MINUTE && scan.since() < shownFrom[index];
-        return new Row(
-                key, row.count(), row.earlier(), hiddenEarlier, Waypoints.of(scan.landmarks(), scan.minute(), at -> {
-                    ExactCounts exact = atWaypoints.get(at);
-                    return exact == null || at < shownFrom[index]
-                            ? null
-                            : exact.publish(index, plan.publisher(salts), key, 0, key.length, at);
-                }));
+        return new Row(key, row.count(), row.earlier(), hiddenEarlier, Waypoints.of(scan.minute(), at -> {
+            ExactCounts exact = atWaypoints.get(at);
+            return exact == null || at < shownFrom[index]
+                    ? null
+                    : exact.publish(index, plan.publisher(salts), key, 0, key.length, at);
+        }));
     }
 
     /** One more than the limit, if there are so many. */

@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.Landmarks;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
 import java.util.LinkedHashMap;
@@ -17,7 +16,7 @@ final class ShardReleases {
     private long bytes;
 
     /** The plan's fingerprint stands for the day. */
-    private record Name(int shard, long fingerprint, Landmarks landmarks, int keyIndex, int minute, int since) {}
+    private record Name(int shard, long fingerprint, int keyIndex, int minute, int since) {}
 
     private static final class Slot {
         @Nullable
@@ -31,13 +30,8 @@ final class ShardReleases {
     }
 
     ShardRelease get(int shard, History history, Scan scan) {
-        Name name = new Name(
-                shard,
-                history.plan().fingerprint(),
-                scan.landmarks(),
-                scan.filter().keyIndex(),
-                scan.minute(),
-                scan.since());
+        Name name =
+                new Name(shard, history.plan().fingerprint(), scan.filter().keyIndex(), scan.minute(), scan.since());
         Slot slot;
         synchronized (this) {
             slot = recent.computeIfAbsent(name, _ -> new Slot());

@@ -1,8 +1,8 @@
 package hushcount.server.counter.tally;
 
+import hushcount.privacy.Estimator;
 import hushcount.privacy.ExactCounts;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Landmarks;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Run;
@@ -76,7 +76,7 @@ public final class ListedKeys {
     /** By row. */
     public ExactCounts countsAt(int minute) {
         long[] counts = countsBeforeSpanOf(minute);
-        if (Landmarks.FROM_MIDNIGHT.anchor(minute) == minute) {
+        if (Estimator.anchor(minute) == minute) {
             // Estimates read these minutes again for half an hour or more.
             fillIn(counts, minute, keys -> raiseWithinSpan(counts, keys, minute));
         } else {

@@ -16,7 +16,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Salts;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.file.Archive;
@@ -116,17 +115,7 @@ class CountedDayTest {
         }
         assertThatIllegalStateException()
                 .isThrownBy(() -> new ShardReleases(1 << 28)
-                        .get(
-                                0,
-                                beforeClose,
-                                new Scan(
-                                        Landmarks.FROM_MIDNIGHT,
-                                        39,
-                                        Scan.NO_MINUTE,
-                                        KeyFilter.all(0),
-                                        false,
-                                        null,
-                                        1)));
+                        .get(0, beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
     }
 
     @Test
@@ -187,7 +176,7 @@ class CountedDayTest {
             }
         }
         try (Archive archive = Archive.open(root.resolve("archive"))) {
-            Scan scan = new Scan(Landmarks.FROM_MIDNIGHT, 1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
+            Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
             assertThat(new ShardReleases(1 << 28)
                             .get(0, History.ofArchive(PLAN, archive.contents()), scan)
                             .scan(scan, Catalogue.EMPTY)

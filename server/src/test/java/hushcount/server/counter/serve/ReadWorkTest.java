@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.server.catalogue.Catalogue;
@@ -57,10 +56,8 @@ class ReadWorkTest {
     void aReadTouchesTheSameRunsWheneverItsKeysWereLastPlayed() throws IOException {
         List<Consumer<History>> reads = List.of(
                 history -> scan(new ShardReleases(1 << 28), history, top(LAST)),
-                history -> scan(
-                        new ShardReleases(1 << 28),
-                        history,
-                        new Scan(Landmarks.FROM_MIDNIGHT, LAST, 200, KeyFilter.all(0), true, null, 1)),
+                history ->
+                        scan(new ShardReleases(1 << 28), history, new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
                 history -> scan(new ShardReleases(1 << 28), history, download(LAST)),
                 history -> LookUps.one(history, HASHER, TALLIES.getFirst(), MIDNIGHT + LAST));
         try (Day without = new Day(-1);
@@ -137,11 +134,11 @@ class ReadWorkTest {
     }
 
     private static Scan top(int minute) {
-        return new Scan(Landmarks.FROM_MIDNIGHT, minute, Scan.NO_MINUTE, KeyFilter.all(0), true, null, 1);
+        return new Scan(minute, Scan.NO_MINUTE, KeyFilter.all(0), true, null, 1);
     }
 
     private static Scan download(int minute) {
-        return new Scan(Landmarks.FROM_MIDNIGHT, minute, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
+        return new Scan(minute, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
     }
 
     private static List<byte[]> keys(int from, int to) {

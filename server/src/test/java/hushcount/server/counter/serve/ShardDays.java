@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.Landmarks;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.Reference;
@@ -126,7 +125,7 @@ final class ShardDays {
     /** The bytes of every key's series and of the last release. */
     static byte[] read(History history, int last) {
         byte[] question = LookUp.question(IntStream.rangeClosed(0, last).toArray(), KEYS);
-        Scan scan = new Scan(Landmarks.FROM_MIDNIGHT, last, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
+        Scan scan = new Scan(last, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
         Scan.Answer release = new ShardReleases(1 << 28).get(0, history, scan).scan(scan, Catalogue.EMPTY);
         assertThat(release.rows()).isNotEmpty();
         return new ByteWriter()
