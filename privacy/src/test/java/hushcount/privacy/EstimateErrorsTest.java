@@ -257,8 +257,7 @@ class EstimateErrorsTest {
     @CsvSource({"220, 1e5", "600, 1e6"})
     @KnownBug(ids = "A63", shownBy = "outside the interval")
     void timedKeysStayInTheirIntervalsOnADayThatBeganLate(int events, double listeners) {
-        List<SimulatedDay> days =
-                days(draw -> SimulatedDay.beginningAt(780, CALIBRATION, events, listeners, draw));
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(780, CALIBRATION, events, listeners, draw));
         List<Reading> evening = read(days, day -> totals(day.playedOnly(21, 24, 0.003), 780));
         assertHold("an evening key", evening);
         assertMostlyShown(evening.stream().filter(key -> key.raw() > 0).toList());
@@ -297,8 +296,7 @@ class EstimateErrorsTest {
     @CsvSource({"11, 11", "7, 9"})
     @KnownBug(ids = "A63", shownBy = "outside the interval")
     void aKeyOfOneHourStaysInItsIntervalSoonAfterHeavyListenersCame(int firstHour, int hour) {
-        List<SimulatedDay> days =
-                days(draw -> SimulatedDay.beginningAt(60 * firstHour, CALIBRATION, 2016, 1e6, draw));
+        List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(60 * firstHour, CALIBRATION, 2016, 1e6, draw));
         assertInside("its total", read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
     }
 
@@ -331,10 +329,7 @@ class EstimateErrorsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"220, 13, 21, true",
-        "600, 13, 21, false",
-        "220, 13, 18, true",
-        "220, 15, 20, true"})
+    @CsvSource({"220, 13, 21, true", "600, 13, 21, false", "220, 13, 18, true", "220, 15, 20, true"})
     @KnownBug(ids = "A81", shownBy = "outside the interval")
     void soTheyDoWhereListenersPlayOnlyForSomeHours(int events, int from, int until, boolean mostlyShown) {
         List<SimulatedDay> days =

@@ -69,15 +69,7 @@ final class SimulatedDay {
     static SimulatedDay beginningAt(
             int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
         return new SimulatedDay(
-                calibration,
-                meanEvents,
-                listeners,
-                SAMPLE,
-                draw,
-                0,
-                0,
-                0,
-                Hours.between(firstPlayed, MINUTES));
+                calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, Hours.between(firstPlayed, MINUTES));
     }
 
     /** Listeners play only from the first of these minutes until the second. */
@@ -220,19 +212,14 @@ final class SimulatedDay {
 
         Reading at(int minute) {
             return new Reading(
-                    raws[minute],
-                    estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
+                    raws[minute], estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
         }
 
         Reading between(int since, int minute) {
             return new Reading(
                     raws[minute] - raws[since],
                     estimator.change(
-                            since,
-                            minute,
-                            values[since],
-                            Waypoints.of(minute, at -> values[at]),
-                            values[minute]));
+                            since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
         }
     }
 
@@ -278,7 +265,6 @@ final class SimulatedDay {
     }
 
     Estimate change(int since, int minute) {
-        return estimator.change(
-                since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
+        return estimator.change(since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 }

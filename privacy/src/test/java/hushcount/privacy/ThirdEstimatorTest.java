@@ -28,7 +28,10 @@ class ThirdEstimatorTest {
             long[][] levels = series(900, pace / 10, pace / 40, pace / 200);
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
             Estimator ofAll = new Estimator(
-                    THIRD, 0, (tier, minute) -> everyones[tier][minute], (level, minute) -> levels[Math.min(2, level / 3)][minute]);
+                    THIRD,
+                    0,
+                    (tier, minute) -> everyones[tier][minute],
+                    (level, minute) -> levels[Math.min(2, level / 3)][minute]);
             for (Estimator estimator : List.of(ofAll, ofAll.ofGroup((tier, minute) -> groups[tier][minute]))) {
                 for (int minute = 1; minute < MINUTES; minute++) {
                     read(estimator, key, minute);
@@ -53,7 +56,7 @@ class ThirdEstimatorTest {
 
     private void add(Estimate estimate) {
         long low = estimate.low(Interval.ofRow(0, 100));
-        long flag = (estimate.saturated() ? 1 : 0) + (estimate.withheld() ? 2 : 0);
+        long flag = (estimate.saturated() ? 1L : 0) + (estimate.withheld() ? 2 : 0);
         hash = 31 * hash
                 + Arrays.hashCode(new long[] {estimate.value(), low, estimate.high(), estimate.refusedPercent(), flag});
     }
