@@ -54,7 +54,11 @@ public record Administration(
         Optional<LedgerShard.Place> examine(LedgerShard shard, String survivor);
     }
 
-    /** @param action for the audit log; null for reads, for the test clock, and for an order that is only dated anew */
+    /**
+     * The state that an order leads to, and the operator's answer.
+     *
+     * @param action for the audit log; null for reads, for the test clock, and for an order that is only dated anew
+     */
     public record Decision(ControllerState next, @Nullable String action, Object answer) {}
 
     /** Throws {@link Refusal}. */

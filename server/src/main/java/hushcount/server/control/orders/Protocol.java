@@ -26,7 +26,11 @@ public final class Protocol {
     public record NewCatalogue(
             String operator, String file, @Nullable Instant restoredFrom) {}
 
-    /** @param status an HTTP status; unless it is 200, the body is the text of the refusal */
+    /**
+     * The leader's answer to an order.
+     *
+     * @param status an HTTP status; unless it is 200, the body is the text of the refusal
+     */
     public record Outcome(int status, JsonNode body) {}
 
     private Protocol() {}

@@ -48,7 +48,11 @@ public final class Planner {
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
-    /** @param controllerMembers the controller group's committed members; empty while they are changing */
+    /**
+     * The state after one round, if anything needs to change.
+     *
+     * @param controllerMembers the controller group's committed members; empty while they are changing
+     */
     public static Optional<ControllerState> next(
             ControllerState state, NodeReports nodeReports, List<String> controllerMembers) {
         return state.progress().halted() ? Optional.empty() : new Planner(state, nodeReports).plan(controllerMembers);

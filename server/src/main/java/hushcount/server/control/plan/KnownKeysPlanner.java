@@ -25,7 +25,11 @@ import org.slf4j.LoggerFactory;
 public final class KnownKeysPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
 
-    /** @param file null if the day has no known keys */
+    /**
+     * The known and preferred keys that go into a plan.
+     *
+     * @param file null if the day has no known keys
+     */
     public record Choice(@Nullable String file, @Nullable PreferredKeys preferred) {
         static final Choice NONE = new Choice(null, null);
     }

@@ -145,7 +145,11 @@ public record ViewPatch(
         }
     }
 
-    /** @param old the view whose version is {@code base}; ignored if that is 0 */
+    /**
+     * The view that results from this patch.
+     *
+     * @param old the view whose version is {@code base}; ignored if that is 0
+     */
     public View applyTo(@Nullable View old) {
         if (base == 0) {
             return new View(

@@ -55,7 +55,11 @@ public final class Witness {
 
     public record Request(int minute, Adopt adopt, Generations generations) {}
 
-    /** @param vouches that no later minute was ever recorded for this node */
+    /**
+     * What a node's witness file holds.
+     *
+     * @param vouches that no later minute was ever recorded for this node
+     */
     public record Answer(int minute, boolean vouches, Generations generations) {}
 
     /**

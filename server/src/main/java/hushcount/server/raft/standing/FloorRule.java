@@ -36,6 +36,8 @@ public final class FloorRule {
     private FloorRule() {}
 
     /**
+     * Whether these answers give this replica a floor.
+     *
      * @param answers including this replica's own
      * @param dead nodes that the operator has declared dead, and so vouched for the others' disks
      */

@@ -24,7 +24,11 @@ public final class FigureSum {
         return figures;
     }
 
-    /** @param roundings how many published counts went into all of the figures */
+    /**
+     * The sum so far, with its intervals.
+     *
+     * @param roundings how many published counts went into all of the figures
+     */
     public Figure total(long roundings) {
         return new Figure(Interval.ofSum(count, variance, roundings), estimate);
     }

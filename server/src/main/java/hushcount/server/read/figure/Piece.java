@@ -38,7 +38,11 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
 
     private static final int BYTES_PER_GROUP = 3000;
 
-    /** @param keys in that day's encoding */
+    /**
+     * Divides a read of one day into pieces.
+     *
+     * @param keys in that day's encoding
+     */
     public static List<Piece> cut(Release day, int[] minutes, List<byte[]> keys) {
         boolean estimates = day.parameters().estimation().enabled();
         List<Piece> pieces = new ArrayList<>();
