@@ -6,7 +6,7 @@ import hushcount.cli.plan.Trial;
 import hushcount.cli.plan.UsefulShare;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
-import hushcount.privacy.Estimator;
+import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.Parameters;
 import java.util.ArrayList;
 import java.util.Arrays;

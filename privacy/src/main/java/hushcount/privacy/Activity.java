@@ -63,12 +63,12 @@ public record Activity(List<Long> listeners, double stddev) {
     }
 
     /** How many levels a listener with this demand has reached. */
-    static int levelsOf(int demand) {
+    public static int levelsOf(int demand) {
         int bits = Integer.SIZE - Integer.numberOfLeadingZeros(demand >>> SECOND_LEVEL_BITS);
         return demand == 0 ? 0 : Math.min(LEVELS, 1 + bits);
     }
 
-    static int demandOf(int level) {
+    public static int demandOf(int level) {
         return level == 0 ? 1 : 1 << (level - 1 + SECOND_LEVEL_BITS);
     }
 
@@ -77,7 +77,7 @@ public record Activity(List<Long> listeners, double stddev) {
     }
 
     /** About how many points all listeners together asked for, of each one's demand from the first figure to the second. */
-    double demandBetween(double least, double most) {
+    public double demandBetween(double least, double most) {
         double sum = 0;
         for (double from = least; from < most; ) {
             double to = Math.min(most, Math.max(from + 1, from * STEP));

@@ -144,7 +144,7 @@ public record Calibration(
     }
 
     /** The most that one listener can add to one key, which listing must allow for. */
-    int mostOnOneKey(int keyIndex) {
+    public int mostOnOneKey(int keyIndex) {
         Caps caps = parameters.capsOf(keyIndex);
         int weight = versions().rollupsHaveOwnCaps()
                 ? KeySpec.UNITS
@@ -156,7 +156,7 @@ public record Calibration(
         return parameters.epsilon() >= Parameters.EXACT_EPSILON ? Math.min(most, EXACT_MOST_ON_ONE_KEY) : most;
     }
 
-    double scale(int keyIndex) {
+    public double scale(int keyIndex) {
         if (!Tallies.isTally(keyIndex)) {
             return scales.get(Objects.checkIndex(keyIndex, floors.size()));
         }

@@ -6,7 +6,7 @@ import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that decides a day's published values, given its exact counts and {@link Salts}.
+ * All that decides a day's published values, given its exact counts and {@code Salts}.
  *
  * @param day since the epoch
  * @param knownKeys the hash of the file of its {@link KnownKeys}; null if it has none
@@ -28,7 +28,7 @@ public record DayPlan(
         this(day, calibration, secret, null);
     }
 
-    boolean hasSalts() {
+    public boolean hasSalts() {
         return Boolean.TRUE.equals(salted);
     }
 

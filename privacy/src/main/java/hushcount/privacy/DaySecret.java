@@ -22,7 +22,7 @@ public record DaySecret(String hex) {
     }
 
     /** HMAC-SHA256 under this secret. Each use starts its messages with a byte of its own. */
-    Mac mac() {
+    public Mac mac() {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(HexFormat.of().parseHex(hex), "HmacSHA256"));

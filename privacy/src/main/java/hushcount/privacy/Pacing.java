@@ -9,7 +9,7 @@ package hushcount.privacy;
  * ids a ledger remembers, so that a resend adds nothing: a kept event stands for the thinned ones, and a sampled refusal
  * for those that did not fit.
  */
-final class Pacing {
+public final class Pacing {
     private static final int DEMAND_BITS = 20;
     private static final int MOST_DEMAND = (1 << DEMAND_BITS) - 1;
     private static final int START_STEP_MINUTES = 12;
@@ -65,7 +65,7 @@ final class Pacing {
     }
 
     /** Up to this minute, a listener who has asked for less than this share of the points has lost nothing for want of them. */
-    static double unthinnedShare(int minute) {
+    public static double unthinnedShare(int minute) {
         return (double) FAR * PATIENT_MINUTES / (FAR * PATIENT_MINUTES + Tree.MINUTES - minute);
     }
 

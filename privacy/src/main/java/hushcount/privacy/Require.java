@@ -3,10 +3,10 @@ package hushcount.privacy;
 import java.util.Locale;
 
 /** Argument checks whose messages name the setting. */
-final class Require {
+public final class Require {
     private Require() {}
 
-    static void range(String name, long value, long min, long max) {
+    public static void range(String name, long value, long min, long max) {
         if (value < min || value > max) {
             throw new IllegalArgumentException(
                     String.format(Locale.ROOT, "%s must be from %,d to %,d, not %,d", name, min, max, value));
@@ -14,7 +14,7 @@ final class Require {
     }
 
     /** Also refuses NaN. */
-    static void range(String name, double value, double min, double max) {
+    public static void range(String name, double value, double min, double max) {
         if (!(value >= min && value <= max)) {
             throw new IllegalArgumentException(
                     name + " must be from " + text(min) + " to " + text(max) + ", not " + text(value));

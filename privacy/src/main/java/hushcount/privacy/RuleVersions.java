@@ -37,12 +37,12 @@ public record RuleVersions(int capRule, int estimator) {
     }
 
     /** Under the first two estimators, a saturated estimate is still shown, and one that may be several times off is not always saturated. */
-    boolean withholdsGuesses() {
+    public boolean withholdsGuesses() {
         return estimator >= 3;
     }
 
     /** Under the first two estimators, what an anchor minute shows moves every estimate at once. */
-    boolean estimatesGlide() {
+    public boolean estimatesGlide() {
         return estimator >= 3;
     }
 

@@ -6,11 +6,11 @@ package hushcount.privacy;
  * @param sum over those keys, of the largest log-ratio between a key's computed and ideal distribution
  * @param sumOfSquares of the same log-ratios
  */
-record SamplerError(double sum, double sumOfSquares) {
+public record SamplerError(double sum, double sumOfSquares) {
     static final SamplerError NONE = new SamplerError(0, 0);
 
     /** Bounds the mean over a day's minutes of how far computed noise is from the real-valued, as a multiple of its scale. */
-    static final double NOISE_ERROR = 5e-13;
+    public static final double NOISE_ERROR = 5e-13;
 
     /** The chance that some key of a day has noise too far out for that bound. */
     private static final double UNCOVERED = 0x1p-83;

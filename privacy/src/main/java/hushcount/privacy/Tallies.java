@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * Reserved keys that count a sample of the counted and of the capped events, over everyone and by group. They are
- * stored and noised like any key and never listed. {@link TallyRule} samples and {@link Estimator} reads them. The constants are the main key's
+ * stored and noised like any key and never listed. {@link TallyRule} samples and {@code Estimator} reads them. The constants are the main key's
  * tallies; each rollup has the same four, at {@link #indexOf}.
  */
 public final class Tallies {
@@ -66,7 +66,7 @@ public final class Tallies {
     }
 
     /** The key index whose tallies serve a key index: itself, unless rollups share the main key's caps. */
-    static int ownerOf(Parameters parameters, int keyIndex) {
+    public static int ownerOf(Parameters parameters, int keyIndex) {
         return keyIndex < parameters.capRules() ? keyIndex : 0;
     }
 

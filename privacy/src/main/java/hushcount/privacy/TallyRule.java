@@ -41,7 +41,7 @@ public final class TallyRule {
     private final long markUnits;
     private final long markReciprocal;
 
-    TallyRule(Parameters parameters, int keyIndex) {
+    public TallyRule(Parameters parameters, int keyIndex) {
         tiered = parameters.versions().talliesHaveTiers();
         int points = parameters.capsOf(keyIndex).points();
         long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
@@ -72,7 +72,7 @@ public final class TallyRule {
         return 1 + (versions.talliesHaveTiers() ? CAPPED_CAPACITIES.size() : 1);
     }
 
-    int tiers() {
+    public int tiers() {
         return strides.length;
     }
 
@@ -113,11 +113,11 @@ public final class TallyRule {
     }
 
     /** How many events each sampled one stands for. */
-    long stride(int tier) {
+    public long stride(int tier) {
         return strides[tier];
     }
 
-    double capacity(int tier) {
+    public double capacity(int tier) {
         return capacities[tier];
     }
 

@@ -13,16 +13,16 @@ import java.util.List;
  */
 public final class Tree {
     public static final int MINUTES = 1440;
-    static final int LEVELS = 12;
-    static final int LEAVES = 1 << (LEVELS - 1);
+    public static final int LEVELS = 12;
+    public static final int LEAVES = 1 << (LEVELS - 1);
 
     /** At the end of each span of this many minutes, the levels within the span add no noise. */
-    static final int ANCHOR_SPAN = 32;
+    public static final int ANCHOR_SPAN = 32;
 
     private Tree() {}
 
     /** The node of this level that lies above the minute. */
-    static int node(int level, int minute) {
+    public static int node(int level, int minute) {
         return level == 0 ? 0 : (LEAVES + minute) >> (LEVELS - level);
     }
 
@@ -37,12 +37,12 @@ public final class Tree {
     }
 
     /** The weight of that node's standard Gaussian in the minute's noise, for a multiplier and sensitivity of 1. */
-    static double weight(List<Double> shares, int level, int minute) {
+    public static double weight(List<Double> shares, int level, int minute) {
         return coefficient(level, minute) / Math.sqrt(shares.get(level));
     }
 
     /** The shares that make the day's mean squared error least, with the levels within an anchor span weighted. */
-    static List<Double> bestShares(double fineWeight) {
+    public static List<Double> bestShares(double fineWeight) {
         double[] error = new double[LEVELS];
         for (int level = 0; level < LEVELS; level++) {
             for (int minute = 0; minute < MINUTES; minute++) {
@@ -60,7 +60,7 @@ public final class Tree {
     }
 
     /** The covariance of two minutes' noise, for a multiplier and sensitivity of 1. */
-    static double covariance(List<Double> shares, int first, int second) {
+    public static double covariance(List<Double> shares, int first, int second) {
         double sum = 0;
         for (int level = 0; level < LEVELS && node(level, first) == node(level, second); level++) {
             sum += weight(shares, level, first) * weight(shares, level, second);

@@ -1,4 +1,4 @@
-/** Caps, noise, listing and the accountant. */
+/** A day's parameters, the caps on each listener, and the accountant that sets the noise from them. */
 @NullMarked
 package hushcount.privacy;
 

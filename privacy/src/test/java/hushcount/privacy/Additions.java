@@ -3,16 +3,16 @@ package hushcount.privacy;
 import static hushcount.privacy.Tree.MINUTES;
 
 /** Offers events to an admission, each once and on time, and keeps what they add to the reserved keys. */
-final class Additions implements Admission.Sink {
+public final class Additions implements Admission.Sink {
     /** Of the main key, by tier and minute. */
-    final long[][] tallies = new long[TallyRule.tiers(RuleVersions.NEWEST)][MINUTES];
+    public final long[][] tallies = new long[TallyRule.tiers(RuleVersions.NEWEST)][MINUTES];
     /** By level and minute. */
-    final long[][] activity = new long[Activity.LEVELS][MINUTES];
+    public final long[][] activity = new long[Activity.LEVELS][MINUTES];
 
     private int minute;
 
     /** Returns a bit for each key index that counts the event. */
-    int offer(Admission admission, int eventMinute, long fingerprint, long listenerHash) {
+    public int offer(Admission admission, int eventMinute, long fingerprint, long listenerHash) {
         minute = eventMinute;
         if (admission.fit(minute, minute, fingerprint) == CapRule.Fit.FITS) {
             return admission.count(minute, fingerprint, listenerHash, this);

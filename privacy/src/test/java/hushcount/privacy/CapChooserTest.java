@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapChooser.Memory;
 import hushcount.privacy.CapChooser.Yesterday;
+import hushcount.privacy.noise.Publisher;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -2,45 +2,47 @@ package hushcount.privacy;
 
 import static hushcount.privacy.Tree.MINUTES;
 
+import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
-final class Fixtures {
-    static final DaySecret SECRET = new DaySecret("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f");
-    static final int DAY = 20_518;
+public final class Fixtures {
+    public static final DaySecret SECRET =
+            new DaySecret("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f");
+    public static final int DAY = 20_518;
 
     private Fixtures() {}
 
-    static Parameters plain(Caps caps, KeySpec... rollups) {
+    public static Parameters plain(Caps caps, KeySpec... rollups) {
         return Parameters.of(2, 1e-9, Lookups.ANY, caps, List.of("track", "region"), List.of(rollups));
     }
 
-    static Parameters plain() {
+    public static Parameters plain() {
         return plain(new Caps(256, 4, 0));
     }
 
-    static Publisher publisher(Calibration calibration) {
+    public static Publisher publisher(Calibration calibration) {
         return new Publisher(new DayPlan(DAY, calibration, SECRET));
     }
 
-    static byte[] key(int number) {
+    public static byte[] key(int number) {
         return KeyCodec.encode(0, List.of("trk:" + number, "US"));
     }
 
-    static long[] noise(Publisher publisher, byte[] key) {
+    public static long[] noise(Publisher publisher, byte[] key) {
         long[] series = new long[MINUTES];
         publisher.publishSeries(key, 0, key.length, 0, MINUTES - 1, series);
         return series;
     }
 
-    static long[] published(Publisher publisher, byte[] key, long[] counts) {
+    public static long[] published(Publisher publisher, byte[] key, long[] counts) {
         publisher.publishSeries(key, 0, key.length, 0, MINUTES - 1, counts);
         return counts;
     }
 
     /** Running totals at an uneven pace, with noise that depends on no mechanism. */
-    static long[] roughSeries(SplittableRandom random, double perMinute, double noise) {
+    public static long[] roughSeries(SplittableRandom random, double perMinute, double noise) {
         long[] series = new long[MINUTES];
         double total = 0;
         for (int minute = 0; minute < MINUTES; minute++) {

@@ -3,6 +3,7 @@ package hushcount.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.privacy.noise.Publisher;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package hushcount.privacy;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.noise.Publisher;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

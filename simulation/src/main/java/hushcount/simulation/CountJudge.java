@@ -4,7 +4,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -2,7 +2,7 @@ package hushcount.simulation;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.util.HashMap;

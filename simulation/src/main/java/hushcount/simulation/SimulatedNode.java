@@ -2,7 +2,7 @@ package hushcount.simulation;
 
 import hushcount.env.Environment;
 import hushcount.formats.Json;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.rpc.RpcException;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.link.RosterKeeper;

@@ -5,7 +5,7 @@ import static hushcount.privacy.Tree.MINUTES;
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.UsefulShare;
-import hushcount.privacy.Estimator;
+import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;
 import java.util.Comparator;

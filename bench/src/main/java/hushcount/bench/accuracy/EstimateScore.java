@@ -5,7 +5,7 @@ import static hushcount.privacy.Tree.MINUTES;
 import hushcount.bench.Figures;
 import hushcount.cli.plan.KeyDay;
 import hushcount.cli.plan.Releases;
-import hushcount.privacy.Estimate;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
 import java.util.Arrays;
 

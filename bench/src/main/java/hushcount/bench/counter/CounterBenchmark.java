@@ -5,7 +5,7 @@ import static hushcount.bench.counter.LoneCounter.MIDNIGHT;
 import hushcount.bench.Figures;
 import hushcount.bench.Processes;
 import hushcount.formats.Minutes;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;

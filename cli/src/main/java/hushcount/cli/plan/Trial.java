@@ -12,7 +12,7 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.TallyRule;
 import java.util.Arrays;
 import java.util.HexFormat;

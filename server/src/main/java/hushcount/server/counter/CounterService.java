@@ -1,7 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.env.Environment;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;

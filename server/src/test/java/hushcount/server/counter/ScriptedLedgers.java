@@ -1,7 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;

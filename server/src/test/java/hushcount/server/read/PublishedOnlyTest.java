@@ -9,7 +9,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.tally.NewestMinute;

@@ -8,7 +8,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import java.io.IOException;

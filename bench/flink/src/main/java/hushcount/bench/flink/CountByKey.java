@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import hushcount.formats.Json;
 import hushcount.privacy.DayPlan;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import java.io.IOException;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.ValueState;

@@ -1,7 +1,7 @@
 package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;

@@ -1,7 +1,7 @@
 package hushcount.server.counter.file;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

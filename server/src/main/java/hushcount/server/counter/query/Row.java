@@ -1,6 +1,6 @@
 package hushcount.server.counter.query;
 
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
 import java.util.Arrays;
 import java.util.Comparator;
 

@@ -1,10 +1,10 @@
 package hushcount.server.counter.serve;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.ExactCounts;
+import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
-import hushcount.privacy.Publisher;
+import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.KeyCounts;

@@ -1,6 +1,6 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.query.OverloadException;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

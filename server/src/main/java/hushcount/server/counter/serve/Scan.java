@@ -1,6 +1,6 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Row;
 import hushcount.wire.ByteReader;

@@ -6,7 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;

@@ -2,7 +2,7 @@ package hushcount.server.counter.tally;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;

@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.KeyIndex;

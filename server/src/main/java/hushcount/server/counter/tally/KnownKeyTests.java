@@ -1,7 +1,7 @@
 package hushcount.server.counter.tally;
 
 import hushcount.privacy.KnownKeys;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;

@@ -1,7 +1,7 @@
 package hushcount.server.counter.tally;
 
-import hushcount.privacy.Estimator;
-import hushcount.privacy.ExactCounts;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Listings;

@@ -3,7 +3,7 @@ package hushcount.server.counter.tally;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;

@@ -2,8 +2,8 @@ package hushcount.server.counter.tally;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
-import hushcount.privacy.Publisher;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Publisher;
+import hushcount.privacy.noise.Salts;
 import java.util.LinkedHashMap;
 
 /** A day's plan with its fingerprint, and a publisher for whichever thread asks. */

@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import hushcount.privacy.ExactCounts;
+import hushcount.privacy.noise.ExactCounts;
 import hushcount.server.counter.file.ColdPages;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;

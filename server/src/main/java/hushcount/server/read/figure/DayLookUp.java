@@ -1,6 +1,6 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Span;
 import java.util.Arrays;

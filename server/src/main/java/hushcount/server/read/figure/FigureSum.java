@@ -1,6 +1,6 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.Estimate;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
 import org.jspecify.annotations.Nullable;
 

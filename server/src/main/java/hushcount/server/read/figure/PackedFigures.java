@@ -1,8 +1,8 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.Estimate;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
-import hushcount.privacy.TimingBias;
+import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
-import hushcount.privacy.Estimate;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.release.Coverage;
 import java.util.ArrayList;

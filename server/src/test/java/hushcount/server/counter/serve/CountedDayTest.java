@@ -16,7 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;

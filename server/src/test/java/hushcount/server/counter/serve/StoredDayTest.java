@@ -14,7 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Prerequisite;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Salts;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.Reference;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayLog;

@@ -1,0 +1,135 @@
+package hushcount.privacy.noise;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.Tree;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The only code that turns an exact count into a published one, or decides that a key is listed. One per thread and
+ * day; making one takes about a millisecond. Keys are in {@link KeyCodec}'s encoding and minutes are minutes of the
+ * day. Ranges of minutes include both ends.
+ *
+ * <p>The caller must never publish two different counts for one key and minute under the same {@link Salts}: they would carry the same noise.
+ */
+public final class Publisher {
+    public static final int NOT_LISTED = -1;
+
+    private final Calibration calibration;
+    private final Gaussians gaussians;
+    private final TreeNoise tree;
+    private final long[][] thresholds;
+    /** By key index: rounded noise is larger with a chance under 2⁻¹⁹⁰. */
+    private final long[] largestNoise;
+
+    private final double[] unscaled = new double[Tree.MINUTES];
+    private final long[] noise = new long[Tree.MINUTES];
+    private Salts salts = Salts.NONE;
+
+    public Publisher(DayPlan plan) {
+        calibration = plan.calibration();
+        gaussians = new Gaussians(plan.secret(), plan.day());
+        List<Double> shares = calibration.levelShares();
+        tree = plan.hasSalts() ? new SaltedNoise(shares) : new UnsaltedNoise(shares);
+        thresholds = new long[calibration.floors().size()][Tree.MINUTES];
+        double heaviest = 0;
+        for (int minute = 0; minute < Tree.MINUTES; minute++) {
+            double sum = 0;
+            for (int level = 0; level < Tree.LEVELS; level++) {
+                sum += Tree.weight(shares, level, minute);
+            }
+            heaviest = Math.max(heaviest, sum);
+            for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
+                thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
+            }
+        }
+        double reach = heaviest * Gaussians.LIMIT;
+        largestNoise = calibration.scales().stream()
+                .mapToLong(scale -> Math.round(scale * reach))
+                .toArray();
+    }
+
+    /** Uses these salts from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
+    public Publisher under(Salts newSalts) {
+        salts = newSalts;
+        return this;
+    }
+
+    Salts salts() {
+        return salts;
+    }
+
+    /** The published count of any key, played or not. */
+    public long publish(byte[] key, int offset, int length, int minute, long exactCount) {
+        deriveNoise(key, offset, length, minute, minute);
+        return exactCount + noise[minute];
+    }
+
+    /** Turns {@code counts[first..last]}, indexed by minute, from exact counts into published ones. */
+    public void publishSeries(byte[] key, int offset, int length, int first, int last, long[] counts) {
+        deriveNoise(key, offset, length, first, last);
+        for (int minute = first; minute <= last; minute++) {
+            counts[minute] += noise[minute];
+        }
+    }
+
+    /** The first minute of the range at which a key that stays at this count becomes listed, or {@link #NOT_LISTED}. */
+    public int firstListed(byte[] key, int offset, int length, int first, int last, long exactCount) {
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        if (exactCount < calibration.floor(keyIndex)
+                || exactCount + largestNoise[keyIndex]
+                        <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex)) {
+            return NOT_LISTED;
+        }
+        deriveNoise(key, offset, length, first, last);
+        for (int minute = first; minute <= last; minute++) {
+            if (exactCount + noise[minute] >= thresholds[keyIndex][minute]) {
+                return minute;
+            }
+        }
+        return NOT_LISTED;
+    }
+
+    /**
+     * The least exact count at which the key becomes listed in some minute of the range. It needs no count, so it can be
+     * computed ahead and kept; until a key reaches it, {@link #firstListed} need not be asked. It is as secret as the
+     * noise.
+     */
+    public long listingBar(byte[] key, int offset, int length, int first, int last) {
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        if (Tallies.isTally(keyIndex)) {
+            return Long.MAX_VALUE;
+        }
+        boolean noisy = largestNoise[keyIndex] > 0;
+        if (noisy) {
+            deriveNoise(key, offset, length, first, last);
+        }
+        long bar = Long.MAX_VALUE;
+        for (int minute = first; minute <= last; minute++) {
+            bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
+        }
+        return Math.max(bar, calibration.floor(keyIndex));
+    }
+
+    /**
+     * The least exact count, perhaps negative, with which one of the {@code KnownKeys} passes its test at this minute. So
+     * the outcome follows from the published count alone. It is as secret as the noise.
+     */
+    public long knownKeyBar(byte[] key, int minute, double deviations) {
+        return calibration.knownKeyThreshold(KeyCodec.keyIndex(key, 0), minute, deviations)
+                - publish(key, 0, key.length, minute, 0);
+    }
+
+    private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
+        Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
+        gaussians.select(key, offset, length);
+        tree.derive(gaussians, salts, first, last, unscaled);
+        double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
+        for (int minute = first; minute <= last; minute++) {
+            noise[minute] = Math.round(scale * unscaled[minute]);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package hushcount.privacy.noise;
+
+import hushcount.privacy.Tree;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The tree's noise, drawn from left to right, so that a new salt changes no earlier minute and makes all later ones
+ * independent given the earlier. Whatever the salts, the noise has the tree's distribution; docs/privacy.md proves it.
+ *
+ * <p>A <em>block</em> is the minutes under a node, and its <em>total</em> the noise on their sum. A salt covers the largest
+ * blocks that follow its first minute. Each one's total is drawn given all earlier minutes, and is then halved by the nodes'
+ * differences. Totals are in fixed point, so that halves add up exactly. One per thread.
+ */
+final class SaltedNoise implements TreeNoise {
+    /** It leaves room up to 256, which is over 30 standard deviations of any total or difference. */
+    private static final double UNIT = 0x1p-55;
+
+    private static final int ROOT_HEIGHT = Tree.LEVELS - 1;
+    private static final Map<List<Double>, Spreads> BY_SHARES = new ConcurrentHashMap<>();
+
+    private final Spreads spreads;
+
+    /** By minute: the noise of all minutes before it. Set at each start of a block that was passed. */
+    private final long[] before = new long[Tree.MINUTES + 1];
+
+    /** By height: the total of the right half that is next. */
+    private final long[] rightHalves = new long[ROOT_HEIGHT];
+
+    SaltedNoise(List<Double> shares) {
+        spreads = BY_SHARES.computeIfAbsent(shares, Spreads::new);
+    }
+
+    @Override
+    public void derive(Source gaussians, Salts salts, int first, int last, double[] byMinute) {
+        for (int run = 0, at = 0; at <= last; run++) {
+            long salt = salts.value(run);
+            int end = Math.min(salts.end(run), last + 1);
+            for (int drawnUntil = at; at < end; ) {
+                int height = Integer.numberOfTrailingZeros(Tree.LEAVES + at);
+                long total;
+                if (at < drawnUntil) {
+                    total = rightHalves[height];
+                } else {
+                    total = expectedTotal(at, height)
+                            + fixed(spreads.ofTotal[node(at, height)], gaussians.of(salt, -at));
+                    drawnUntil = at + (1 << height);
+                }
+                while (height > 0 && at + (1 << height) > Math.min(end, first + 1)) {
+                    long difference = fixed(spreads.ofDifference[height], gaussians.of(salt, node(at, height)));
+                    long left = (total + difference) >> 1;
+                    rightHalves[--height] = total - left;
+                    total = left;
+                }
+                before[at + (1 << height)] = before[at] + total;
+                at += 1 << height;
+                byMinute[at - 1] = before[at] * UNIT;
+            }
+        }
+    }
+
+    /** Given all minutes before the block. Each left half on the way down tells something of its parent's total. */
+    private long expectedTotal(int start, int height) {
+        long expected = 0;
+        for (int above = ROOT_HEIGHT; above > height; above--) {
+            int half = 1 << (above - 1);
+            if ((start & half) == 0) {
+                expected >>= 1;
+            } else {
+                int middle = start & -half;
+                long left = before[middle] - before[middle - half];
+                long surprise = 2 * left - expected;
+                expected += Math.multiplyHigh(surprise, spreads.gains[node(start, above)]) - left;
+            }
+        }
+        return expected;
+    }
+
+    private static int node(int minute, int height) {
+        return (Tree.LEAVES + minute) >> height;
+    }
+
+    private static long fixed(double spread, double gaussian) {
+        return Math.round(spread * gaussian / UNIT);
+    }
+
+    /** A Kalman filter's constants, worked out exactly enough to add no error. */
+    private static final class Spreads {
+        private static final MathContext PRECISION = MathContext.DECIMAL128;
+        private static final BigDecimal FOUR = BigDecimal.valueOf(4);
+
+        /** By height: the standard deviation of a node's difference. */
+        final double[] ofDifference = new double[Tree.LEVELS];
+
+        /** By node, the minutes included: that of its total, given all minutes before it. */
+        final double[] ofTotal = new double[2 * Tree.LEAVES];
+
+        /** By node: how much of a surprise in its left half is put down to its total, in units of 2⁻⁶⁴. */
+        final long[] gains = new long[Tree.LEAVES];
+
+        Spreads(List<Double> shares) {
+            fill(shares, 1, ROOT_HEIGHT, variance(shares, 0));
+        }
+
+        private void fill(List<Double> shares, int node, int height, BigDecimal total) {
+            ofTotal[node] = Math.sqrt(total.doubleValue());
+            if (height > 0) {
+                BigDecimal difference = variance(shares, Tree.LEVELS - height);
+                ofDifference[height] = Math.sqrt(difference.doubleValue());
+                BigDecimal gain = total.divide(total.add(difference), PRECISION);
+                gains[node] = gain.multiply(BigDecimal.TWO.pow(Long.SIZE))
+                        .toBigInteger()
+                        .longValueExact();
+                fill(shares, 2 * node, height - 1, total.add(difference).divide(FOUR, PRECISION));
+                fill(shares, 2 * node + 1, height - 1, gain.multiply(difference, PRECISION));
+            }
+        }
+
+        private static BigDecimal variance(List<Double> shares, int level) {
+            return BigDecimal.ONE.divide(new BigDecimal(shares.get(level)), PRECISION);
+        }
+    }
+}

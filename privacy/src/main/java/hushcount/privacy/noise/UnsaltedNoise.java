@@ -1,0 +1,29 @@
+package hushcount.privacy.noise;
+
+import hushcount.privacy.Tree;
+import java.util.List;
+
+/** The noise of days that stored formats 1 and 2 planned: each node's Gaussian follows from the day's secret alone. */
+final class UnsaltedNoise implements TreeNoise {
+    private final List<Double> shares;
+    private final double[] byNode = new double[Tree.LEAVES];
+
+    UnsaltedNoise(List<Double> shares) {
+        this.shares = shares;
+    }
+
+    @Override
+    public void derive(Source gaussians, Salts ignored, int first, int last, double[] byMinute) {
+        for (int minute = first; minute <= last; minute++) {
+            double sum = 0;
+            for (int level = 0; level < Tree.LEVELS; level++) {
+                int node = Tree.node(level, minute);
+                if (minute == first || node != Tree.node(level, minute - 1)) {
+                    byNode[node] = gaussians.of(0, node);
+                }
+                sum += Tree.weight(shares, level, minute) * byNode[node];
+            }
+            byMinute[minute] = sum;
+        }
+    }
+}

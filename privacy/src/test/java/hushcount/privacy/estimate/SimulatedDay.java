@@ -1,0 +1,278 @@
+package hushcount.privacy.estimate;
+
+import static hushcount.privacy.Tree.MINUTES;
+
+import hushcount.privacy.Activity;
+import hushcount.privacy.Additions;
+import hushcount.privacy.Admission;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.Fixtures;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.noise.Publisher;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Uneven listeners who play steadily all day, through the real caps, tallies and noise. A sample of them stands for the
+ * audience. A key has a fixed share of everyone's events, all day or in some hours.
+ */
+final class SimulatedDay {
+    private static final int SAMPLE = 4000;
+    private static final double KEY_SHARE = 0.001;
+    private static final double ACTIVITY_SPREAD = 0.7;
+
+    private final long[] all = new long[MINUTES];
+    private final long[] counted = new long[MINUTES];
+    private final long[] allLooped = new long[MINUTES];
+    private final long[] countedLooped = new long[MINUTES];
+    private final Additions additions = new Additions();
+    private final Calibration calibration;
+    private final double scale;
+    private final Publisher publisher;
+    private final long[] raw;
+    private final long[] counts;
+    private Estimator estimator;
+
+    /** When listeners play, in minutes of the day. */
+    record Hours(int start, int pauseStart, int pauseEnd, int end) {
+        static Hours between(int start, int end) {
+            return new Hours(start, end, end, end);
+        }
+    }
+
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
+        this(calibration, meanEvents, listeners, SAMPLE);
+    }
+
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample) {
+        this(calibration, meanEvents, listeners, sample, 0, 0, 0);
+    }
+
+    /**
+     * @param draw decides the listeners and the noise
+     * @param bots so many more of the sample play one key in a loop
+     */
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample, int draw, int bots, int loops) {
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, 0);
+    }
+
+    /** @param hitShare each listener gives about this share of its events to one key, the one that bots loop */
+    SimulatedDay(
+            Calibration calibration,
+            int meanEvents,
+            double listeners,
+            int sample,
+            int draw,
+            int bots,
+            int loops,
+            double hitShare) {
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, Hours.between(0, MINUTES));
+    }
+
+    /** Nobody plays before the minute, as on a cluster's first day. */
+    static SimulatedDay beginningAt(
+            int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return new SimulatedDay(
+                calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, Hours.between(firstPlayed, MINUTES));
+    }
+
+    /** Listeners play only from the first of these minutes until the second. */
+    static SimulatedDay playedBetween(
+            int start, int end, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return playedIn(Hours.between(start, end), calibration, meanEvents, listeners, draw, 0);
+    }
+
+    static SimulatedDay playedIn(
+            Hours hours, Calibration calibration, int meanEvents, double listeners, int draw, double hitShare) {
+        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, hours);
+    }
+
+    /** Nobody plays from this minute on. */
+    static SimulatedDay endingAt(int end, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return playedBetween(0, end, calibration, meanEvents, listeners, draw);
+    }
+
+    private SimulatedDay(
+            Calibration calibration,
+            int meanEvents,
+            double listeners,
+            int sample,
+            int draw,
+            int bots,
+            int loops,
+            double hitShare,
+            Hours hours) {
+        this.calibration = calibration;
+        SplittableRandom random = new SplittableRandom(1 + draw);
+        Admission admission = new Admission(calibration);
+        for (int listener = 0; listener < sample; listener++) {
+            Arrays.fill(admission.capStates, 0);
+            long hash = random.nextLong();
+            double gap =
+                    MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
+            admission.keyStates[0] = 0;
+            var hitState = admission.keyStates[0];
+            for (double time = hours.start + random.nextDouble(gap); time < hours.end; time += gap) {
+                int minute = (int) time;
+                if (minute >= hours.pauseStart && minute < hours.pauseEnd) {
+                    continue;
+                }
+                boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
+                admission.keyStates[0] = hit ? hitState : 0;
+                (hit ? allLooped : all)[minute]++;
+                (hit ? countedLooped : counted)[minute] += additions.offer(admission, minute, random.nextLong(), hash);
+                hitState = hit ? admission.keyStates[0] : hitState;
+            }
+        }
+        for (int bot = 0; bot < bots; bot++) {
+            Arrays.fill(admission.capStates, 0);
+            admission.keyStates[0] = 0;
+            long hash = random.nextLong();
+            for (long play = 0; play < loops; play++) {
+                int minute = (int) (play * MINUTES / loops);
+                allLooped[minute]++;
+                countedLooped[minute] += additions.offer(admission, minute, random.nextLong(), hash);
+            }
+        }
+        publisher = new Publisher(new DayPlan(Fixtures.DAY + draw, calibration, Fixtures.SECRET));
+        scale = listeners / sample;
+        raw = running(all, scale * KEY_SHARE);
+        counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
+        estimator = everyones(List.of(this));
+    }
+
+    /** From the tallies and the activity of these audiences together. */
+    private Estimator everyones(List<SimulatedDay> audiences) {
+        long[][] activity = published(Activity.keys(), audiences, added -> added.activity);
+        List<Integer> levels = HeavyListening.levels(calibration.parameters());
+        return new Estimator(
+                calibration,
+                0,
+                tallies(List.of(), audiences),
+                (position, minute) -> activity[levels.get(position)][minute]);
+    }
+
+    private Estimator.Published tallies(List<String> group, List<SimulatedDay> audiences) {
+        long[][] tiers = published(Tallies.keys(calibration.parameters(), 0, group), audiences, added -> added.tallies);
+        return (tier, minute) -> tiers[tier][minute];
+    }
+
+    private long[][] published(List<byte[]> keys, List<SimulatedDay> audiences, Function<Additions, long[][]> byKey) {
+        long[][] values = new long[keys.size()][MINUTES];
+        for (int position = 0; position < keys.size(); position++) {
+            long[] sum = values[position];
+            for (SimulatedDay audience : audiences) {
+                long[] own = running(byKey.apply(audience.additions)[position], audience.scale);
+                Arrays.setAll(sum, minute -> sum[minute] + own[minute]);
+            }
+            Fixtures.published(publisher, keys.get(position), sum);
+        }
+        return values;
+    }
+
+    private static long[] running(long[] byMinute, double scale) {
+        long[] totals = byMinute.clone();
+        Arrays.parallelPrefix(totals, Long::sum);
+        return Arrays.stream(totals)
+                .map(total -> Math.round(scale * (double) total))
+                .toArray();
+    }
+
+    /** From now on, the tallies hold that audience's events too. */
+    SimulatedDay joinedBy(SimulatedDay others) {
+        estimator = everyones(List.of(this, others));
+        return this;
+    }
+
+    /** From now on, this audience is one region, and the other is everyone else. */
+    SimulatedDay asRegionBeside(SimulatedDay rest) {
+        estimator = everyones(List.of(this, rest)).ofGroup(tallies(List.of("SE"), List.of(this)));
+        return this;
+    }
+
+    long raw(int minute) {
+        return raw[minute];
+    }
+
+    Estimate total(int minute) {
+        return estimator.total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute]);
+    }
+
+    record Reading(long raw, Estimate estimate) {}
+
+    /** One key's running totals. */
+    final class Track {
+        private final long[] raws;
+        private final long[] values;
+
+        private Track(long[] raws, long[] exact) {
+            this(2, raws, exact);
+        }
+
+        private Track(int key, long[] raws, long[] exact) {
+            this.raws = raws;
+            values = Fixtures.published(publisher, Fixtures.key(key), exact);
+        }
+
+        Reading at(int minute) {
+            return new Reading(
+                    raws[minute], estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
+        }
+
+        Reading between(int since, int minute) {
+            return new Reading(
+                    raws[minute] - raws[since],
+                    estimator.change(
+                            since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
+        }
+    }
+
+    /** A key that has this share of the events from one hour up to another, and no others. */
+    Track playedOnly(int fromHour, int toHour, double share) {
+        return playedOnly(2, fromHour, toHour, share);
+    }
+
+    /** So many of those, each with noise of its own. */
+    List<Track> manyPlayedOnly(int keys, int fromHour, int toHour, double share) {
+        return IntStream.range(0, keys)
+                .mapToObj(key -> playedOnly(3 + key, fromHour, toHour, share))
+                .toList();
+    }
+
+    private Track playedOnly(int key, int fromHour, int toHour, double share) {
+        Function<long[], long[]> ofKey = events -> running(
+                IntStream.range(0, MINUTES)
+                        .mapToLong(at -> at / 60 >= fromHour && at / 60 < toHour ? events[at] : 0)
+                        .toArray(),
+                scale * share);
+        return new Track(key, ofKey.apply(all), ofKey.apply(counted));
+    }
+
+    Reading playedOnly(int fromHour, int toHour, double share, int minute) {
+        return playedOnly(fromHour, toHour, share).at(minute);
+    }
+
+    /** Keys that nobody played, each with noise of its own. */
+    List<Track> unplayed(int keys) {
+        return IntStream.range(0, keys)
+                .mapToObj(key -> new Track(3 + key, new long[MINUTES], new long[MINUTES]))
+                .toList();
+    }
+
+    Track looped() {
+        return loopedBy(1);
+    }
+
+    /** Where listeners repeat different keys, the one that this share of them repeats. */
+    Track loopedBy(double share) {
+        return new Track(running(allLooped, scale * share), running(countedLooped, scale * share));
+    }
+
+    Estimate change(int since, int minute) {
+        return estimator.change(since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
+    }
+}
