@@ -26,9 +26,9 @@
     <junit.version>6.1.3</junit.version>
     <!-- -Werror stops at the first file; -Dwarnings=-Xdiags:compact lists the warnings of all. -->
     <warnings>-Werror</warnings>
-    <!-- A test JVM for every six cores, and one on a small machine. -->
+    <!-- For tests that Maven itself runs: a JVM for every six cores, and one on a small machine. -->
     <test.forks>0.17C</test.forks>
-    <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>@${maven.multiModuleProjectDirectory}/.mvn/test-jvm.options</argLine>
   </properties>
 
   <dependencyManagement>
@@ -173,6 +173,14 @@
               <configuration>
                 <includeGroupIds>com.fasterxml.jackson.core</includeGroupIds>
                 <prependGroupId>true</prependGroupId>
+              </configuration>
+            </execution>
+            <!-- bin/test has Maven only compile the tests, and runs them from one queue. -->
+            <execution>
+              <id>test-classpath</id>
+              <configuration>
+                <includeScope>test</includeScope>
+                <outputFile>${project.build.directory}/test-classpath.txt</outputFile>
               </configuration>
             </execution>
           </executions>

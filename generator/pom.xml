@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>hushcount</groupId>
+      <artifactId>hushcount-fixtures</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>hushcount</groupId>
       <artifactId>hushcount-client</artifactId>
     </dependency>
     <dependency>

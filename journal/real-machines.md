@@ -297,3 +297,14 @@ From outside, the median CPU of all machines then running was 99 to 100% in the 
 15 to 29% of a core, applying 11 to 25%, and counters 3 to 8%. A lead that moves does not help much, since a follower applies as much. Slots must move by speed, which is not built.
 
 Two hops did not pay at 48 servers and 48 producers. Whether they do at 64, where they begin by default, is unmeasured. The 48 acknowledged at most 128,000 a second each, four fifths of what 12 did.
+
+## 258 and 798 servers
+
+**The questions, written before the runs.** From 256 nodes on the default is cells with two hops, which had only been simulated; one 32-core machine holds about 100 node processes.
+Does the smallest such cluster start, and hold the peak and the spike from 200 producers? And does a fleet of 1,000 machines work now, where the only earlier run of that size, before cells, had failed?
+The answers decide whether scale needs tuning or a new design. [Results](../docs/results.md#large-clusters) has the figures, for 3.0.0.
+
+- **Cells work,** so the fan-out needs no new design. Each cluster was whole within 35 s of its last node's start.
+- **Fixed costs dominate.** Between 18,000 and 47,000 events a second for each server, the median machine went only from 46% to 55% busy. About 40% of a core, with the tunnels and the host's share, does not depend on the events.
+- **The slowest machine sets the tail.** At 12 million a second the median was 55% busy and the busiest 90%. At 20 million that one had 2% idle and 17% stolen. After the loss of 1%, 15 nodes led two shards and 12 led none.
+- **A release's first chart costs up to 1.1 s** at 798 servers, since it asks every shard.

@@ -12,11 +12,7 @@
   <properties>
     <!-- A JVM runs one seed at a time. -->
     <test.forks>2</test.forks>
-    <!-- Simulated threads need the JDK's own package, and those of a finished run must be garbage. -->
-    <argLine>
-      -Xmx2g -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-      --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false
-    </argLine>
+    <argLine>@${maven.multiModuleProjectDirectory}/.mvn/test-jvm.options @src/test/jvm.options</argLine>
   </properties>
 
   <dependencies>

@@ -29,7 +29,8 @@ const isFree = (port) =>
 
 async function findPorts() {
   for (;;) {
-    const first = 10_000 + Math.floor(Math.random() * 20_000);
+    // The Java tests, which run meanwhile, keep out of this range.
+    const first = 23_000 + Math.floor(Math.random() * 900);
     const free = await Promise.all(Array.from({ length: NODES * PORTS_APART }, (_, offset) => isFree(first + offset)));
     if (free.every(Boolean)) return first;
   }
