@@ -5,8 +5,8 @@ import static hushcount.privacy.Tree.MINUTES;
 import hushcount.bench.Figures;
 import hushcount.cli.plan.KeyDay;
 import hushcount.cli.plan.Releases;
-import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
+import hushcount.privacy.estimate.Estimate;
 import java.util.Arrays;
 
 /** How one setting's listed rows compare with their raw counts, as running totals and by the hour. One per thread. */

@@ -1,11 +1,11 @@
 package hushcount.server.counter.serve;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
-import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.noise.ExactCounts;
+import hushcount.privacy.noise.Publisher;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.tally.History;

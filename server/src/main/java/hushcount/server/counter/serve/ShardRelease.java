@@ -1,11 +1,11 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.noise.Salts;
-import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.History;

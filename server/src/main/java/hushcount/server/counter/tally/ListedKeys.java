@@ -1,8 +1,8 @@
 package hushcount.server.counter.tally;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.noise.ExactCounts;
-import hushcount.privacy.KeyCodec;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Run;

@@ -1,13 +1,13 @@
 package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;

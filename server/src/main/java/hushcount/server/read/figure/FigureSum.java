@@ -1,7 +1,7 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
+import hushcount.privacy.estimate.Estimate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the figures of distinct keys, or of distinct days. Their noises are independent. */

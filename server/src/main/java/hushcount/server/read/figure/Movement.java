@@ -1,8 +1,8 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Normal;
+import hushcount.privacy.estimate.Estimate;
 
 /**
  * The events of one period less those of an earlier one: raw events if both have estimates, else counted ones.

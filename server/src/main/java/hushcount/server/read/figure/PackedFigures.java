@@ -1,7 +1,7 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.Interval;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
