@@ -1,11 +1,11 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.ExactCounts;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Publisher;
-import hushcount.privacy.Salts;
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.noise.ExactCounts;
+import hushcount.privacy.noise.Publisher;
+import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.History;
@@ -52,9 +52,7 @@ final class ShardRelease {
         keys = bytes.toByteArray();
         counts = published(listed, scan.minute());
         if (parameters.estimation().enabled()) {
-            scan.landmarks()
-                    .waypointMinutes(scan.minute())
-                    .forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
+            Waypoints.minutes(scan.minute()).forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
         }
         shownFrom = new int[listed.size()];
         Arrays.setAll(shownFrom, row -> anyKey ? 0 : listed.listedAt(row));
@@ -82,13 +80,12 @@ final class ShardRelease {
         byte[] key = row.key();
         int index = firstAfter(key) - 1;
         boolean hiddenEarlier = scan.since() != Scan.NO_MINUTE && scan.since() < shownFrom[index];
-        return new Row(
-                key, row.count(), row.earlier(), hiddenEarlier, Waypoints.of(scan.landmarks(), scan.minute(), at -> {
-                    ExactCounts exact = atWaypoints.get(at);
-                    return exact == null || at < shownFrom[index]
-                            ? null
-                            : exact.publish(index, plan.publisher(salts), key, 0, key.length, at);
-                }));
+        return new Row(key, row.count(), row.earlier(), hiddenEarlier, Waypoints.of(scan.minute(), at -> {
+            ExactCounts exact = atWaypoints.get(at);
+            return exact == null || at < shownFrom[index]
+                    ? null
+                    : exact.publish(index, plan.publisher(salts), key, 0, key.length, at);
+        }));
     }
 
     /** One more than the limit, if there are so many. */

@@ -1,7 +1,7 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.Estimate;
 import hushcount.privacy.Interval;
+import hushcount.privacy.estimate.Estimate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the figures of distinct keys, or of distinct days. Their noises are independent. */
@@ -24,7 +24,11 @@ public final class FigureSum {
         return figures;
     }
 
-    /** @param roundings how many published counts went into all of the figures */
+    /**
+     * The sum so far, with its intervals.
+     *
+     * @param roundings how many published counts went into all of the figures
+     */
     public Figure total(long roundings) {
         return new Figure(Interval.ofSum(count, variance, roundings), estimate);
     }
