@@ -5,6 +5,7 @@ import static hushcount.server.ledger.files.StoredFile.CONTENT_BYTES_A_BLOCK;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DayKey;
 import hushcount.server.store.DirectInput;
 import hushcount.wire.ByteReader;
 import hushcount.wire.Crc;

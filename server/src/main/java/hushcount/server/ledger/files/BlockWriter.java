@@ -3,6 +3,7 @@ package hushcount.server.ledger.files;
 import static hushcount.server.ledger.files.StoredFile.BLOCK_BYTES;
 import static hushcount.server.ledger.files.StoredFile.CONTENT_BYTES_A_BLOCK;
 
+import hushcount.server.store.DayKey;
 import hushcount.server.store.DirectOutput;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Crc;

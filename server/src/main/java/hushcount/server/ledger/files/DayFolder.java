@@ -1,6 +1,8 @@
 package hushcount.server.ledger.files;
 
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DayKey;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.DirectInput;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
@@ -11,14 +13,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The folder {@code day-N}, with a day's key and files. A snapshot has one of the same name, with links to them. */
 final class DayFolder {
-    private static final String PREFIX = "day-";
-    private static final String KEY = "key";
-
     private final int day;
     private final Path path;
     private final DayKey key;
@@ -29,7 +27,7 @@ final class DayFolder {
 
     private DayFolder(Path parent, int day, DayKey key, SecureRandom random, Traffic traffic) {
         this.day = day;
-        this.path = in(parent, day);
+        this.path = DayKeys.folderIn(parent, day);
         this.key = key;
         this.random = random;
         this.traffic = traffic;
@@ -43,27 +41,15 @@ final class DayFolder {
     /** Makes the folder with a link to a snapshot's key. Empty if that key has been destroyed. */
     static Optional<DayFolder> linkedTo(Path snapshot, Path parent, int day, SecureRandom random, Traffic traffic)
             throws IOException {
-        Path keyFile = in(snapshot, day).resolve(KEY);
+        Path keyFile = DayKeys.keyIn(DayKeys.folderIn(snapshot, day));
         DayKey key = DayKey.readFrom(keyFile).orElse(null);
         if (key == null) {
             return Optional.empty();
         }
         var folder = new DayFolder(parent, day, key, random, traffic);
-        Files.createLink(Files.createDirectories(folder.path).resolve(KEY), keyFile);
+        Files.createLink(DayKeys.keyIn(Files.createDirectories(folder.path)), keyFile);
         folder.exists = true;
         return Optional.of(folder);
-    }
-
-    /** The day whose folder that is, if it is one. */
-    static OptionalInt dayOf(Path folder) {
-        String name = String.valueOf(folder.getFileName());
-        return name.matches(PREFIX + "\\d{1,9}")
-                ? OptionalInt.of(Integer.parseInt(name.substring(PREFIX.length())))
-                : OptionalInt.empty();
-    }
-
-    static Path keyIn(Path folder) {
-        return folder.resolve(KEY);
     }
 
     int day() {
@@ -73,7 +59,7 @@ final class DayFolder {
     /** Does nothing the second time. The key goes into no snapshot before it is on the disk. */
     void create() throws IOException {
         if (!exists) {
-            key.writeTo(keyIn(Directories.create(path)));
+            key.writeTo(DayKeys.keyIn(Directories.create(path)));
             exists = true;
         }
     }
@@ -98,8 +84,8 @@ final class DayFolder {
 
     /** Links the key and the files into a snapshot, whose sealing then need not read them. */
     void linkInto(Path snapshot, Collection<StoredFile> files) throws IOException {
-        Path target = Files.createDirectories(in(snapshot, day));
-        link(keyIn(target), keyIn(path));
+        Path target = Files.createDirectories(DayKeys.folderIn(snapshot, day));
+        link(DayKeys.keyIn(target), DayKeys.keyIn(path));
         for (StoredFile file : files) {
             link(target.resolve(file.name()), path.resolve(file.name()));
             Manifest.vouch(target.resolve(file.name()), file.checksum());
@@ -107,7 +93,7 @@ final class DayFolder {
     }
 
     void linkFrom(Path snapshot, StoredFile file) throws IOException {
-        Path source = in(snapshot, day).resolve(file.name());
+        Path source = DayKeys.folderIn(snapshot, day).resolve(file.name());
         link(path.resolve(file.name()), source);
         if (Files.size(source) != file.diskBytes()) {
             throw new DamagedFileException(source, "its size differs from the manifest's");
@@ -120,9 +106,5 @@ final class DayFolder {
         } catch (NoSuchFileException e) {
             throw Files.exists(existing) ? e : new DamagedFileException(existing, "it is missing");
         }
-    }
-
-    private static Path in(Path parent, int day) {
-        return parent.resolve(PREFIX + day);
     }
 }

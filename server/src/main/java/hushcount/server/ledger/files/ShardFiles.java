@@ -3,6 +3,7 @@ package hushcount.server.ledger.files;
 import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.store.DayKeys;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ public final class ShardFiles implements AutoCloseable {
         this.limits = limits;
         this.random = env.secureRandom();
         this.range = range;
-        discard(folder);
+        DayKeys.discard(folder);
     }
 
     /** Deletes whatever the folder holds. An earlier user of it must have been closed. */
@@ -74,19 +75,6 @@ public final class ShardFiles implements AutoCloseable {
             files.add(new StoredDay(linked.get(), day.getValue().restore(snapshot, linked.get())));
         }
         return files;
-    }
-
-    /**
-     * Erases the earlier days in every snapshot and scratch folder under the directory, without opening any. A sealed snapshot
-     * stays valid, and is restored without those days.
-     */
-    public static void destroyKeysBefore(Path directory, int day) throws IOException {
-        KeyFiles.destroyBefore(directory, day);
-    }
-
-    /** Deletes a scratch folder or a snapshot for good, and destroys the keys that nothing else links to. */
-    public static void discard(Path directory) throws IOException {
-        KeyFiles.discard(directory);
     }
 
     /** Copies the effects, which must be committed and of this shard's listeners. Those of an erased day are dropped. */
@@ -177,14 +165,14 @@ public final class ShardFiles implements AutoCloseable {
         writingRuns.lock();
         try {
             requireOpen();
-            KeyFiles.destroyBefore(folder, kept);
+            DayKeys.destroyBefore(folder, kept);
         } finally {
             writingRuns.unlock();
         }
         upkeep.lock();
         try {
             requireOpen();
-            KeyFiles.deleteFoldersBefore(folder, kept);
+            DayKeys.deleteFoldersBefore(folder, kept);
         } finally {
             upkeep.unlock();
         }

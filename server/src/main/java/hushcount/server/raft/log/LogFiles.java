@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.standing.IntactMark;
 import hushcount.server.raft.standing.Membership;
 import hushcount.server.store.DamagedFileException;
@@ -7,6 +8,7 @@ import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
+import hushcount.server.store.UnreadableFileException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -33,6 +35,7 @@ public final class LogFiles {
     private static final String VOTE_FILE = "raft-meta";
     private static final String DRAFT_FILE = "segment.tmp";
     private static final String MEMBERS_FILE = "raft-meta.conf";
+    private static final String KEYS_FOLDER = "keys";
     /** Puts a survivor's log ahead of any that the lost members may come back with. */
     private static final long TERM_LEAP = 1 << 20;
 
@@ -50,10 +53,17 @@ public final class LogFiles {
 
     private final Path directory;
     private final IntactMark mark;
+    private final EntryCipher cipher;
 
     LogFiles(Path directory, IntactMark mark) {
         this.directory = directory;
         this.mark = mark;
+        this.cipher = new EntryCipher(directory.resolve(KEYS_FOLDER));
+    }
+
+    /** Has those parts of the entries encrypted that are written from now on. */
+    public void encrypt(ErasableEntries entries) {
+        cipher.goBy(entries);
     }
 
     /**
@@ -86,7 +96,7 @@ public final class LogFiles {
 
     boolean isSound() throws IOException {
         for (LogSegment segment : segments()) {
-            if (!segment.read(UNSEEN).whole()) {
+            if (!readWithKeys(segment, UNSEEN).whole()) {
                 return false;
             }
         }
@@ -144,7 +154,7 @@ public final class LogFiles {
         try (var output = new DirectOutput(draft)) {
             LogSegment.writeHeader(output);
             for (LogEntryProto entry : entries) {
-                LogSegment.writeRecord(entry, (int) output.size(), 0, output);
+                LogSegment.writeRecord(cipher.encrypt(entry), (int) output.size(), 0, output);
             }
             output.finish();
         }
@@ -157,7 +167,7 @@ public final class LogFiles {
     }
 
     LogWriter writer(int segmentBytes) {
-        return new LogWriter(directory, segmentBytes, mark);
+        return new LogWriter(directory, segmentBytes, mark, cipher);
     }
 
     /** Ratis replaces the file of its term and vote without syncing the directory. */
@@ -188,7 +198,7 @@ public final class LogFiles {
                     unsyncedOffsets.add(offset);
                 }
             };
-            LogSegment.Contents contents = readsAll ? segment.read(noteUnsynced) : segment.skim(noteUnsynced);
+            LogSegment.Contents contents = readsAll ? readWithKeys(segment, noteUnsynced) : segment.skim(noteUnsynced);
             List<TermIndex> entries = contents.entries();
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
@@ -223,6 +233,28 @@ public final class LogFiles {
             }
         }
         return last;
+    }
+
+    /** An entry whose key is lost is as good as damaged, so the segment's sound part ends before it. */
+    private LogSegment.Contents readWithKeys(LogSegment segment, LogSegment.Visitor visitor) throws IOException {
+        record Found(LogEntryProto entry, int offset, int length) {}
+
+        List<Found> found = new ArrayList<>();
+        LogSegment.Contents contents = segment.read((entry, offset, length) -> found.add(new Found(entry, offset, length)));
+        for (int count = 0; count < found.size(); count++) {
+            Found next = found.get(count);
+            try {
+                var _ = cipher.decrypt(next.entry());
+            } catch (DamagedFileException e) {
+                return new LogSegment.Contents(
+                        contents.entries().subList(0, count),
+                        next.offset(),
+                        false,
+                        e instanceof UnreadableFileException failedRead ? failedRead : null);
+            }
+            visitor.accept(next.entry(), next.offset(), next.length());
+        }
+        return contents;
     }
 
     private void deleteStraySummaries() throws IOException {

@@ -45,14 +45,14 @@ final class LogWriter {
     }
 
     /** Where an entry's record lies. */
-    record Place(File file, int offset, int length) {
+    record Place(File file, int offset, int length, EntryCipher cipher) {
         /** Any thread may read a record that is synced. */
         LogEntryProto read(long index) throws IOException {
             try (FileChannel channel = file.open()) {
                 LogSegment segment = file.segment();
-                return segment.readRecord(channel, offset, length, index)
+                return cipher.decrypt(segment.readRecord(channel, offset, length, index)
                         .orElseThrow(
-                                () -> new DamagedFileException(segment.file(), "entry " + index + " fails its checks"));
+                                () -> new DamagedFileException(segment.file(), "entry " + index + " fails its checks")));
             }
         }
 
@@ -75,6 +75,7 @@ final class LogWriter {
     private final Path directory;
     private final int segmentBytes;
     private final IntactMark mark;
+    private final EntryCipher cipher;
     private final Deque<File> files = new ArrayDeque<>();
     private @Nullable DirectOutput output;
     private SegmentSummary.Builder summary = new SegmentSummary.Builder();
@@ -83,16 +84,17 @@ final class LogWriter {
     private boolean unsynced;
     private boolean nameUnsynced;
 
-    LogWriter(Path directory, int segmentBytes, IntactMark mark) {
+    LogWriter(Path directory, int segmentBytes, IntactMark mark, EntryCipher cipher) {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.mark = mark;
+        this.cipher = cipher;
     }
 
     /** Takes over a closed segment that follows the others. */
     void adopt(LogSegment segment, Visitor visitor) throws IOException {
         File file = new File(segment);
-        if (!segment.skim((entry, offset, length) -> visitor.accept(entry, new Place(file, offset, length)))
+        if (!segment.skim((entry, offset, length) -> visitor.accept(entry, new Place(file, offset, length, cipher)))
                 .whole()) {
             throw new DamagedFileException(segment.file(), "it has changed since it was checked");
         }
@@ -113,10 +115,10 @@ final class LogWriter {
             nameUnsynced = true;
         }
         int offset = (int) output.size();
-        LogSegment.writeRecord(entry, offset, syncedBytes, output);
+        LogSegment.writeRecord(cipher.encrypt(entry), offset, syncedBytes, output);
         lastIndex = entry.getIndex();
         unsynced = true;
-        Place place = new Place(files.getLast(), offset, (int) output.size() - offset);
+        Place place = new Place(files.getLast(), offset, (int) output.size() - offset, cipher);
         summary.add(entry, place.length());
         return place;
     }

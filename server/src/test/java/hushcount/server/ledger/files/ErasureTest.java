@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
 import hushcount.wire.HashRange;
@@ -81,7 +82,7 @@ class ErasureTest {
         String key = keyOf(DAY);
         files.close();
 
-        ShardFiles.destroyKeysBefore(root, DAY + 1);
+        DayKeys.destroyBefore(root, DAY + 1);
 
         assertThat(anyFileHolds(key)).isFalse();
         restart();
@@ -115,9 +116,9 @@ class ErasureTest {
         String key = keyOf(DAY);
         files.close();
         try (FileChannel freedBlock = FileChannel.open(snapshot.resolve("day-" + DAY + "/key"))) {
-            ShardFiles.discard(root.resolve("scratch"));
+            DayKeys.discard(root.resolve("scratch"));
             assertThat(contentOf(freedBlock)).contains(key);
-            ShardFiles.discard(snapshot);
+            DayKeys.discard(snapshot);
             assertThat(contentOf(freedBlock)).doesNotContain(key);
         }
     }

@@ -1,5 +1,6 @@
 package hushcount.server.raft.host;
 
+import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
@@ -14,10 +15,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that lists the number at the start of each entry, and answers with its place in the list. */
-public final class NumberList implements ReplicatedMachine {
+public final class NumberList implements ReplicatedMachine, ErasableEntries {
     private static final FileFormat FORMAT = new FileFormat("NUMS", 1);
 
     private final List<Long> numbers = new ArrayList<>();
@@ -31,6 +33,8 @@ public final class NumberList implements ReplicatedMachine {
 
     /** Is told each place and number that an apply or a restore puts to use. A fold uses none. */
     public volatile BiConsumer<Integer, Long> onUse = (_, _) -> {};
+
+    public volatile Function<byte[], List<Part>> erasableParts = _ -> List.of();
 
     public volatile @Nullable Thread restoring;
     public volatile Remainder beforeWriting = Remainder.NONE;
@@ -66,6 +70,11 @@ public final class NumberList implements ReplicatedMachine {
             throw new IOException("No space left on device");
         }
         return entry(numbers.size() - 1, Long.BYTES);
+    }
+
+    @Override
+    public List<Part> erasablePartsOf(byte[] entry) {
+        return erasableParts.apply(entry);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
  * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
  * In half of the rounds one member only stores, and in half another is away, so that old disks name other voters.
- * A {@link RaftAudit} checks Raft's own invariants throughout.
+ * A {@link RaftAudit} checks Raft's own invariants throughout. The logs are encrypted, as a ledger's are.
  */
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
@@ -159,7 +160,11 @@ class SoakTest {
         String[] members = NODES.subList(0, size).toArray(String[]::new);
         try (var group = new TestGroup(audit.watching(Rig.ratis(root)), members);
                 var writers = new Writers(group)) {
-            group.machines = audit::newMachine;
+            group.machines = () -> {
+                NumberList machine = audit.newMachine();
+                machine.erasableParts = entry -> List.of(new ErasableEntries.Part(1, 0, entry.length));
+                return machine;
+            };
             group.startAll().assertNothingLost();
             group.mayStartEmpty = false;
             writers.start();

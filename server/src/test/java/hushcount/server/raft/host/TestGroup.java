@@ -69,7 +69,7 @@ public final class TestGroup implements AutoCloseable {
     private volatile List<String> members;
     public volatile boolean mayStartEmpty = true;
     public Tuning tuning = TUNING;
-    Supplier<NumberList> machines = NumberList::new;
+    public Supplier<NumberList> machines = NumberList::new;
     /** These know so at their next start. */
     final Set<String> neverTookPart = ConcurrentHashMap.newKeySet();
 

@@ -29,7 +29,7 @@ class LogSegmentTest {
 
     @BeforeEach
     void write() throws IOException {
-        LogWriter writer = new LogWriter(directory, 1 << 20, new IntactMark(directory));
+        LogWriter writer = new LogFiles(directory, new IntactMark(directory)).writer(1 << 20);
         for (int index = 0; index < 9; index++) {
             var data = StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("x".repeat(400)));
             var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index).setStateMachineLogEntry(data);

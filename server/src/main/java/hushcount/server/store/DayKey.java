@@ -1,9 +1,5 @@
-package hushcount.server.ledger.files;
+package hushcount.server.store;
 
-import hushcount.server.store.DamagedFileException;
-import hushcount.server.store.DiskReads;
-import hushcount.server.store.FileChannels;
-import hushcount.server.store.FileFormat;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Crc;
@@ -31,7 +27,7 @@ import javax.crypto.spec.SecretKeySpec;
  * <p>Its file ends in its own CRC32C, little-endian. All such files have the same CRC32C as a whole, so destroying the key
  * does not break the seal of a snapshot that links to it.
  */
-final class DayKey {
+public final class DayKey {
     private static final FileFormat FORMAT = new FileFormat("HCDK", 1);
     private static final int KEY_BYTES = 16;
     private static final int CIPHER_BLOCK_BYTES = 16;
@@ -41,7 +37,7 @@ final class DayKey {
     private final SecretKeySpec key;
 
     /** Encrypts or decrypts consecutive bytes, which in counter mode is the same thing. */
-    static final class Stream {
+    public static final class Stream {
         private final Cipher cipher;
 
         private Stream(Cipher cipher) {
@@ -49,7 +45,7 @@ final class DayKey {
         }
 
         /** The arrays should differ, or the JDK copies the input first. */
-        void apply(byte[] input, int from, int length, byte[] output, int to) {
+        public void apply(byte[] input, int from, int length, byte[] output, int to) {
             try {
                 cipher.update(input, from, length, output, to);
             } catch (ShortBufferException e) {
@@ -62,21 +58,20 @@ final class DayKey {
         key = new SecretKeySpec(bytes, "AES");
     }
 
-    static DayKey draw(SecureRandom random) {
+    public static DayKey draw(SecureRandom random) {
         byte[] bytes = new byte[KEY_BYTES];
         random.nextBytes(bytes);
         return new DayKey(bytes);
     }
 
     /** Empty if the key has been destroyed. A file that is missing or damaged never reads as that. */
-    static Optional<DayKey> readFrom(Path file) throws IOException {
-        byte[] bytes;
-        try (InputStream in = DiskReads.open(file)) {
-            bytes = in.readNBytes(FILE_BYTES + 1);
-        } catch (NoSuchFileException e) {
-            throw new DamagedFileException(file, "it is missing");
+    public static Optional<DayKey> readFrom(Path file) throws IOException {
+        byte[] bytes = read(file);
+        if (!isSound(bytes)) {
+            // A read that meets the key's destruction may get some of each content.
+            bytes = read(file);
         }
-        if (bytes.length != FILE_BYTES || Crc.of(bytes, 0, CHECKSUM_AT) != LittleEndian.getInt(bytes, CHECKSUM_AT)) {
+        if (!isSound(bytes)) {
             throw new DamagedFileException(file, "it fails its checksum");
         }
         var in = new ByteReader(bytes);
@@ -84,17 +79,42 @@ final class DayKey {
         return in.readBoolean() ? Optional.of(new DayKey(in.readRaw(KEY_BYTES))) : Optional.empty();
     }
 
+    public static boolean isDestroyed(Path file) {
+        try {
+            return readFrom(file).isEmpty();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /**
      * Overwrites a key where it lies, which reaches every hard link and leaves nothing in a free block. The file is smaller
      * than a sector, so a power cut leaves either the key or the note of its end.
      */
     static void destroy(Path file) throws IOException {
-        write(file, content(false, new byte[KEY_BYTES]), StandardOpenOption.WRITE);
+        try {
+            // One that reads as destroyed may be so only in the cache, after a crash or a failed sync, so it is written again.
+            write(file, content(false, new byte[KEY_BYTES]), StandardOpenOption.WRITE);
+        } catch (NoSuchFileException e) {
+            // Its folder is half made, or is being deleted.
+        }
     }
 
     /** The file's name is durable only once its folder is synced. */
-    void writeTo(Path file) throws IOException {
+    public void writeTo(Path file) throws IOException {
         write(file, content(true, key.getEncoded()), StandardOpenOption.WRITE, StandardOpenOption.CREATE);
+    }
+
+    private static byte[] read(Path file) throws IOException {
+        try (InputStream in = DiskReads.open(file)) {
+            return in.readNBytes(FILE_BYTES + 1);
+        } catch (NoSuchFileException e) {
+            throw new DamagedFileException(file, "it is missing");
+        }
+    }
+
+    private static boolean isSound(byte[] bytes) {
+        return bytes.length == FILE_BYTES && Crc.of(bytes, 0, CHECKSUM_AT) == LittleEndian.getInt(bytes, CHECKSUM_AT);
     }
 
     private static void write(Path file, byte[] content, OpenOption... options) throws IOException {
@@ -117,10 +137,12 @@ final class DayKey {
     }
 
     /**
+     * Begins to encrypt or decrypt a text.
+     *
      * @param nonce must encrypt only one text under this key
      * @param offset where in that text to begin: a multiple of 16
      */
-    Stream stream(long nonce, long offset) {
+    public Stream stream(long nonce, long offset) {
         byte[] counter = ByteBuffer.allocate(CIPHER_BLOCK_BYTES)
                 .putLong(nonce)
                 .putLong(offset / CIPHER_BLOCK_BYTES)
