@@ -1,8 +1,6 @@
 package hushcount.bench;
 
 import hushcount.formats.Minutes;
-import hushcount.generator.ListenerDay;
-import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -53,9 +51,6 @@ final class ListenersBenchmark implements Runnable {
             "heavy_spaced", new Kind(Shape.FULL_RATE, 2_500, 3_500, new Caps(3_500, 8, 0, Repeats.SPACED)),
             "tidewell", new Kind(Shape.TIDEWELL, 1, Integer.MAX_VALUE, new Caps(8_000, 8, 0, Repeats.SPACED))));
 
-    /** For each minute, its events: the listener's number, 8 bits of its region and 27 of the track. */
-    private record Traffic(int listeners, List<long[]> byMinute) {}
-
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Outcome(
             long events, long counted, long nanos, long slowestNanos, long[] bytesByMinute, long mostArchivedBytes) {}
@@ -80,7 +75,7 @@ final class ListenersBenchmark implements Runnable {
     }
 
     private Figures measure(Kind kind) {
-        Traffic traffic = generate(kind);
+        DayOfPlays traffic = DayOfPlays.generate(kind.shape(), kind.fewest(), kind.most(), events);
         Parameters parameters = Parameters.DEFAULT.withCaps(kind.caps());
         Outcome outcome = play(traffic, parameters);
         Outcome exact =
@@ -106,41 +101,8 @@ final class ListenersBenchmark implements Runnable {
                                 .toList());
     }
 
-    private Traffic generate(Kind kind) {
-        ListenerDay day = new ListenerDay(new Model(kind.shape(), 1));
-        List<LongStream.Builder> byMinute =
-                Stream.generate(LongStream::builder).limit(Tree.MINUTES).toList();
-        SplittableRandom random = new SplittableRandom(1);
-        int listeners = 0;
-        for (long made = 0; made < events; ) {
-            int size = day.load(random.nextInt(kind.shape().listeners()));
-            if (size >= kind.fewest() && size <= kind.most()) {
-                long listener = (long) listeners++ << 8 | day.region();
-                for (int event = 0; event < size; event++) {
-                    byMinute.get(day.minuteOfDay(event)).add(listener << 27 | day.track(event));
-                }
-                made += size;
-            }
-        }
-        return new Traffic(
-                listeners,
-                byMinute.stream()
-                        .map(minute -> shuffle(minute.build().toArray(), random))
-                        .toList());
-    }
-
-    private static long[] shuffle(long[] values, SplittableRandom random) {
-        for (int last = values.length - 1; last > 0; last--) {
-            int other = random.nextInt(last + 1);
-            long value = values[other];
-            values[other] = values[last];
-            values[last] = value;
-        }
-        return values;
-    }
-
     /** Only the first day's events are counted and timed. */
-    private Outcome play(Traffic traffic, Parameters parameters) {
+    private Outcome play(DayOfPlays traffic, Parameters parameters) {
         Origin.Shard shard = new Origin.Shard(1, HashRange.ALL);
         List<DayRules> rules = Stream.of(DAY, DAY + 1)
                 .map(day -> new DayRules(
@@ -184,10 +146,10 @@ final class ListenersBenchmark implements Runnable {
     private static EventBatch batch(long[] plays, int from, long time, SplittableRandom ids) {
         EventBatch.Writer writer = new EventBatch.Writer(Parameters.DEFAULT.fields());
         for (int event = from; event < Math.min(plays.length, from + EVENTS_PER_ENTRY); event++) {
-            int listener = (int) (plays[event] >>> 35);
+            int listener = DayOfPlays.listenerOf(plays[event]);
             writer.add(new SplittableRandom(listener).nextLong(), listener, ids.nextLong(), time)
-                    .value("4uLU6hMCjMI75" + (100_000_000 + (plays[event] & (1 << 27) - 1)))
-                    .value("R" + (plays[event] >>> 27 & 0xff));
+                    .value("4uLU6hMCjMI75" + (100_000_000 + DayOfPlays.trackOf(plays[event])))
+                    .value("R" + DayOfPlays.regionOf(plays[event]));
         }
         return writer.finish();
     }
