@@ -10,6 +10,8 @@
 
 **Seen.** In the same run the moves were called off within 20 s, and `status` named the disk.
 
-**Cost.** Such a node is passed over for ten minutes, also if room is made sooner.
+**The second fix.** Such a node was passed over for ten minutes, and `status` asked for room that had long been made. A seed of the simulation reached this once an unrelated change had
+shifted its timing, and did not settle. The pause for a disk now starts at 30 s and doubles up to ten minutes. Ending it when the reported room grows was considered: a report can carry
+the refusal and the freed room together, and the pause would then never end early.
 
-**Tests.** `SlowNewcomersTest.oneWithoutRoomForAnArchiveIsNotWaitedFor` and `RecoveryTest.withinTheDisksReserveAClosedDayIsCopiedOnlyInPlaceOfADamagedOne`.
+**Tests.** `SlowNewcomersTest.oneWithoutRoomForAnArchiveIsNotWaitedFor`, `oneWhoseDiskWasFreedIsSoonTriedAgain` and `RecoveryTest.withinTheDisksReserveAClosedDayIsCopiedOnlyInPlaceOfADamagedOne`.

@@ -15,9 +15,17 @@ import java.util.function.Predicate;
 final class SlowNewcomers {
     static final long FIRST_PATIENCE_MILLIS = Duration.ofMinutes(10).toMillis();
 
+    /**
+     * A node says at once that its disk has no room, so trying it again costs little, and an operator who has freed some should
+     * not wait long. The pause doubles with each refusal, up to the first patience.
+     */
+    static final long FIRST_DISK_PAUSE_MILLIS = Duration.ofSeconds(30).toMillis();
+
     private record Arrival(String shard, String node) {}
 
-    private record Ban(long untilMillis, long nextPatienceMillis, boolean forDisk) {}
+    private record Ban(long untilMillis, long nextPatienceMillis, long nextDiskPauseMillis, boolean forDisk) {
+        static final Ban NONE = new Ban(Long.MIN_VALUE, FIRST_PATIENCE_MILLIS, FIRST_DISK_PAUSE_MILLIS, false);
+    }
 
     private final Map<String, Ban> bans = new HashMap<>();
     private Map<Arrival, Long> since = Map.of();
@@ -55,10 +63,17 @@ final class SlowNewcomers {
     }
 
     private void banIfOverdue(String node, boolean lacksDisk, long sinceMillis, long nowMillis) {
-        Ban last = bans.get(node);
-        long patience = last == null ? FIRST_PATIENCE_MILLIS : last.nextPatienceMillis();
-        if ((lacksDisk || nowMillis - sinceMillis > patience) && !includes(node, nowMillis)) {
-            bans.put(node, new Ban(nowMillis + patience, 2 * patience, lacksDisk));
+        if (includes(node, nowMillis)) {
+            return;
+        }
+        Ban last = bans.getOrDefault(node, Ban.NONE);
+        long patience = last.nextPatienceMillis();
+        long diskPause = last.nextDiskPauseMillis();
+        if (lacksDisk) {
+            long nextDiskPause = Math.min(2 * diskPause, FIRST_PATIENCE_MILLIS);
+            bans.put(node, new Ban(nowMillis + diskPause, patience, nextDiskPause, true));
+        } else if (nowMillis - sinceMillis > patience) {
+            bans.put(node, new Ban(nowMillis + patience, 2 * patience, diskPause, false));
         }
     }
 }

@@ -50,6 +50,20 @@ class SlowNewcomersTest {
     }
 
     @Test
+    void oneWhoseDiskWasFreedIsSoonTriedAgain() {
+        pass(30);
+        cluster.lackingDisk.add("n4");
+        pass(10);
+        cluster.lackingDisk.clear();
+        cluster.neverArriving.clear();
+        pass(2 * SlowNewcomers.FIRST_DISK_PAUSE_MILLIS / 1000);
+        assertThat(cluster.placements())
+                .anyMatch(placement -> placement.members().contains("n4"));
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .noneMatch(problem -> problem.contains("its disk"));
+    }
+
+    @Test
     void aDeadNodesCopiesWaitForItOnlyUntilThereIsAnother() {
         cluster.down.add("n1");
         cluster.waitUntilGone();
