@@ -42,8 +42,8 @@ public final class CapRule {
     private final int firstKey;
     /** The weight of each key that the rule covers, from the first on. */
     private final int[] shares;
-    /** By parting level: in thousandths, at least the overlap of any two events that part there or higher up. */
-    private final int[] overlaps = new int[Tree.LEVELS + 1];
+
+    private final Charges charges;
 
     /** The main key's rule. */
     public CapRule(Calibration calibration) {
@@ -73,10 +73,7 @@ public final class CapRule {
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
                 : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
-        for (int level = 1; level <= Tree.LEVELS; level++) {
-            int overlap = (int) Math.ceil(KeySpec.UNITS * Tree.overlap(calibration.levelShares(), level));
-            overlaps[level] = Math.max(overlaps[level - 1], overlap);
-        }
+        charges = new Charges(calibration.levelShares());
     }
 
     public Fit fit(long listener, int[] keyStates, int minute) {
@@ -159,6 +156,16 @@ public final class CapRule {
         return spaced ? plays << MINUTE_BITS | latestMinute : plays;
     }
 
+    /** The state of a key with these plays, for an event that would count in this minute. */
+    int keyState(PlayHistory earlier, int minute, int priceStep) {
+        return keyState(earlier.plays(), earlier.latestMinute());
+    }
+
+    /** Whether the listener has spent more than so many points. */
+    public static boolean hasSpentOver(long listener, int points) {
+        return spent(listener) > (long) points * KeySpec.UNITS;
+    }
+
     public static double pointsSpent(long listener) {
         return (double) spent(listener) / KeySpec.UNITS;
     }
@@ -203,8 +210,8 @@ public final class CapRule {
         if (keyState == 0) {
             return 0;
         }
-        int level = spaced ? Tree.partingLevel(Math.min(keyState & MINUTE_MASK, minute), minute) : Tree.LEVELS;
-        return Math.ceilDiv(2L * plays(keyState) * overlaps[level] * share, KeySpec.UNITS);
+        int overlap = spaced ? charges.overlap(keyState & MINUTE_MASK, minute) : KeySpec.UNITS;
+        return Math.ceilDiv(2L * plays(keyState) * overlap * share, KeySpec.UNITS);
     }
 
     /** An hour that is no longer remembered counts as full. */

@@ -68,16 +68,11 @@ public final class Tree {
         return sum;
     }
 
-    /** The deepest level whose node lies above both minutes, or {@link #LEVELS} if they are the same minute. */
-    static int partingLevel(int first, int second) {
-        return LEVELS - (Integer.SIZE - Integer.numberOfLeadingZeros(first ^ second));
-    }
-
-    /** The inner product of two events' measurements: they agree above the level where they part, and differ at it. */
+    /**
+     * The inner product of the measurements of two events in different minutes. They part on the deepest level whose node
+     * lies above both, so they agree above that level and differ on it.
+     */
     static double overlap(List<Double> shares, int partingLevel) {
-        if (partingLevel == LEVELS) {
-            return 1;
-        }
         double sum = -shares.get(partingLevel);
         for (int level = 0; level < partingLevel; level++) {
             sum += shares.get(level);

@@ -20,14 +20,24 @@ public final class HugePages implements AutoCloseable {
     private boolean closed;
 
     public HugePages(long bytes) {
+        this(bytes, bytes);
+    }
+
+    /** Asks for huge pages only within the first bytes, so that a part which is seldom filled takes little. */
+    public HugePages(long bytes, long hugeBytes) {
         mapped = NativeMemory.map(bytes + BYTES);
         memory = NativeMemory.ALL.asSlice(Math.ceilDiv(mapped, BYTES) * BYTES, bytes);
-        preferHugePages();
+        preferHugePages(hugeBytes);
     }
 
     /** A system without huge pages refuses this, and uses small ones. */
     public void preferHugePages() {
-        NativeMemory.advise(memory.address(), memory.byteSize() / BYTES * BYTES, MADV_HUGEPAGE);
+        preferHugePages(memory.byteSize());
+    }
+
+    /** The same for the huge pages that lie wholly within the first bytes. */
+    public void preferHugePages(long bytes) {
+        NativeMemory.advise(memory.address(), Math.min(bytes, memory.byteSize()) / BYTES * BYTES, MADV_HUGEPAGE);
     }
 
     /** Gives a part back to the system until it is written again. The rest has small pages, or the system would fill the gap. */

@@ -1,0 +1,57 @@
+package hushcount.privacy;
+
+import java.util.Arrays;
+
+/**
+ * When one listener's counted events on one key took place. A ledger fills it again for each event that it judges.
+ * Adding plays that never happened, or giving a later minute than the true one, can only raise a charge.
+ */
+public final class PlayHistory {
+    private int[] minutes = new int[16];
+    private int size;
+    private int latestMinute;
+
+    public void clear() {
+        size = 0;
+        latestMinute = 0;
+    }
+
+    /** Adds one play. The order does not matter. */
+    public void add(int minute) {
+        if (size == minutes.length) {
+            minutes = Arrays.copyOf(minutes, 2 * size);
+        }
+        minutes[size++] = minute;
+        latestMinute = Math.max(latestMinute, minute);
+    }
+
+    public int plays() {
+        return size;
+    }
+
+    public int minute(int play) {
+        return minutes[play];
+    }
+
+    /** 0 if there are no plays. */
+    public int latestMinute() {
+        return latestMinute;
+    }
+
+    /** Replaces each minute by {@link #coarsened}. */
+    public void coarsen(int reference) {
+        for (int play = 0; play < size; play++) {
+            minutes[play] = coarsened(minutes[play], reference);
+        }
+        latestMinute = size == 0 ? 0 : coarsened(latestMinute, reference);
+    }
+
+    /**
+     * The last minute of the largest node of the tree that holds a minute but not the reference, which must not be
+     * earlier. All minutes of such a node part from any minute at or after the reference on the same level, so those
+     * minutes' charges stay exactly as they were. With the reference 600, for example, minutes 0 to 511 all become 511.
+     */
+    public static int coarsened(int minute, int reference) {
+        return minute | Integer.highestOneBit(minute ^ reference | 1) - 1;
+    }
+}

@@ -1,0 +1,34 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.privacy.Calibration;
+
+/**
+ * The shape of one day's {@link Effects}.
+ *
+ * @param keys how many key indexes the day has: the main key and its rollups
+ */
+public record EffectLayout(int keys) {
+    public static EffectLayout of(Calibration calibration) {
+        return new EffectLayout(calibration.parameters().keys().size());
+    }
+
+    /** Of one effect, in bytes. */
+    public int size() {
+        return Effects.KEYS + Effects.KEY_BYTES * keys;
+    }
+
+    /** A bit for each key index on which the event counted; 0 if it was only tallied. */
+    public int countedKeys(Effects effects, int effect) {
+        int counted = 0;
+        for (int keyIndex = 0; keyIndex < keys; keyIndex++) {
+            counted |= Play.isCounted(effects.play(effect, keyIndex)) ? 1 << keyIndex : 0;
+        }
+        return counted;
+    }
+
+    /** Whether the effect has the fingerprint of the key with this hash. */
+    public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
+        long onKey = Play.onKey(effects.listenerHash(effect), keyIndex, keyHash);
+        return Play.areOnOneKey(effects.play(effect, keyIndex), onKey, Play.FINGERPRINT_BITS);
+    }
+}

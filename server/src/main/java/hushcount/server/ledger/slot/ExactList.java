@@ -1,0 +1,72 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.privacy.PlayHistory;
+
+/**
+ * One account's plays in full, sorted by fingerprint.
+ *
+ * <pre>
+ * list: the audit's account (8), each {@link Play} (8)
+ * </pre>
+ */
+final class ExactList {
+    private static final int PLAYS = 8;
+
+    private ExactList() {}
+
+    static long bytes(int length) {
+        return length == 0 ? 0 : PLAYS + (long) Long.BYTES * length;
+    }
+
+    static long address(long list, int place) {
+        return list + PLAYS + (long) Long.BYTES * place;
+    }
+
+    static long play(long list, int place) {
+        return Memory.getLong(address(list, place));
+    }
+
+    /** Fingerprints are evenly spread, so a key lies near this place. */
+    static int likelyPlace(int length, long onKey) {
+        return Hashing.below(onKey, length);
+    }
+
+    /** Adds the plays whose fingerprints agree with the key's in their first bits. */
+    static void collect(long list, int length, long onKey, int bits, PlayHistory history) {
+        long wanted = Play.fingerprint(onKey, bits);
+        int place = likelyPlace(length, onKey);
+        while (place > 0 && Play.fingerprint(play(list, place - 1), bits) >= wanted) {
+            place--;
+        }
+        for (long found; place < length && (found = Play.fingerprint(play(list, place), bits)) <= wanted; place++) {
+            if (found == wanted) {
+                history.add(Play.minute(play(list, place)));
+            }
+        }
+    }
+
+    /** Writes a list's plays and new ones as another list, and tells the new plays what came before each. */
+    static void merge(long old, int oldLength, NewPlays news, PlayHistory history, long list) {
+        int read = 0;
+        int written = 0;
+        for (int next = 0; next < news.count(); ) {
+            long fingerprint = news.fingerprint(next);
+            history.clear();
+            for (long play, found;
+                    read < oldLength
+                            && (found = Play.fingerprint(play = play(old, read), Play.FINGERPRINT_BITS)) <= fingerprint;
+                    read++) {
+                Memory.putLong(address(list, written++), play);
+                if (found == fingerprint) {
+                    history.add(Play.minute(play));
+                }
+            }
+            for (int end = news.takeKey(next, history); next < end; next++) {
+                Memory.putLong(address(list, written++), news.play(next));
+            }
+        }
+        while (read < oldLength) {
+            Memory.putLong(address(list, written++), play(old, read++));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package hushcount.server.ledger.slot;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import hushcount.server.store.HugePages;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/** The start of a slot's image: a version, and then these components in their order. It has all that is not in the parts. */
+record ImageHeader(
+        int keys,
+        HashRange range,
+        long ids,
+        long idCapacity,
+        boolean onlyIds,
+        int filterLines,
+        long listBytes,
+        int listeners,
+        int listenerRoom,
+        int plays,
+        int indexedPlays,
+        int playRoom) {
+    private static final int VERSION = 1;
+
+    static ImageHeader of(Region region, HashRange range, long ids, long idCapacity, boolean onlyIds) {
+        return new ImageHeader(
+                region.keys,
+                range,
+                ids,
+                idCapacity,
+                onlyIds,
+                region.filterLines,
+                region.listBytes,
+                region.listeners,
+                region.listenerRoom,
+                region.plays,
+                region.indexedPlays,
+                region.playRoom);
+    }
+
+    void writeTo(MemorySegment image) {
+        buffer(image)
+                .putInt(VERSION)
+                .putInt(keys)
+                .putLong(range.first())
+                .putLong(range.last())
+                .putLong(ids)
+                .putLong(idCapacity)
+                .putInt(onlyIds ? 1 : 0)
+                .putInt(filterLines)
+                .putLong(listBytes)
+                .putInt(listeners)
+                .putInt(listenerRoom)
+                .putInt(plays)
+                .putInt(indexedPlays)
+                .putInt(playRoom);
+    }
+
+    static ImageHeader readFrom(MemorySegment image, int keys) throws IOException {
+        if (image.byteSize() < Region.HEADER_BYTES) {
+            throw new IOException("a slot's image is shorter than its header");
+        }
+        ByteBuffer in = buffer(image);
+        int version = in.getInt();
+        if (version != VERSION) {
+            throw new IOException("a slot's image has version " + version + ", and this hushcount reads " + VERSION);
+        }
+        if (in.getInt() != keys) {
+            throw new IOException("a slot's image is of a day with another number of rollups");
+        }
+        return new ImageHeader(
+                keys,
+                new HashRange(in.getLong(), in.getLong()),
+                in.getLong(),
+                in.getLong(),
+                in.getInt() != 0,
+                in.getInt(),
+                in.getLong(),
+                in.getInt(),
+                in.getInt(),
+                in.getInt(),
+                in.getInt(),
+                in.getInt());
+    }
+
+    /** The region whose image the pages hold. */
+    Region regionIn(HugePages pages, long imageBytes) throws IOException {
+        Region region = new Region(pages, keys, filterLines);
+        region.listBytes = listBytes;
+        region.listeners = listeners;
+        region.listenerRoom = listenerRoom;
+        region.plays = plays;
+        region.indexedPlays = indexedPlays;
+        region.playRoom = playRoom;
+        region.locate();
+        if (region.usedBytes() != imageBytes) {
+            throw new IOException("a slot's image has " + imageBytes + " bytes, and its header " + region.usedBytes());
+        }
+        return region;
+    }
+
+    private static ByteBuffer buffer(MemorySegment image) {
+        return image.asSlice(0, Region.HEADER_BYTES).asByteBuffer().order(LITTLE_ENDIAN);
+    }
+}

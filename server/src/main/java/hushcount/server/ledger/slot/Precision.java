@@ -1,0 +1,61 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.privacy.CapRule;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import java.util.stream.IntStream;
+
+/**
+ * How well a slot remembers listeners' plays of the main key or of one rollup. It decides verdicts, so a change needs a
+ * new version of the cap rule.
+ *
+ * <p>A listener is <i>light</i> until it has spent {@code lightPoints}. It is judged by whole fingerprints and exact
+ * minutes. After that it is <i>heavy</i>, and is judged by the first bits of each fingerprint, and by minutes that are
+ * {@linkplain hushcount.privacy.PlayHistory#coarsened coarsened} towards its latest play's. Both only raise charges.
+ *
+ * <p>The judge applies this to all of a heavy listener's plays, also to those that are still stored in full. So a
+ * verdict does not depend on when the slot was repacked, which other listeners' events decide.
+ *
+ * @param heavyBits the length of a heavy listener's fingerprints
+ */
+record Precision(int heavyBits, int lightPoints) {
+    private static final int LEAST_BITS = 20;
+
+    /** There are 2⁶ times as many fingerprints as points. A collision then costs a point or two. */
+    private static final int SPARE_BITS = 6;
+
+    /** Under so low a {@code per_key}, a collision often refuses the event outright, so it must be rarer. */
+    private static final int STRICT_PER_KEY = 2;
+
+    private static final int STRICT_SPARE_BITS = 9;
+
+    /** By key index. */
+    static Precision[] of(Parameters day) {
+        if (!day.versions().rollupsHaveOwnCaps()) {
+            throw new IllegalArgumentException("slots cannot hold a day of the first cap rule");
+        }
+        return IntStream.range(0, day.keys().size())
+                .mapToObj(keyIndex -> of(day.capsOf(keyIndex)))
+                .toArray(Precision[]::new);
+    }
+
+    private static Precision of(Caps caps) {
+        if (caps.points() <= Caps.MOST_EXACT_POINTS) {
+            return new Precision(Play.FINGERPRINT_BITS, Caps.MAX_POINTS);
+        }
+        int bitsOfPoints = Integer.SIZE - Integer.numberOfLeadingZeros(caps.points() - 1);
+        int bits =
+                Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
+        // With fewer plays than this, a compact list would consist mostly of steps between them.
+        return new Precision(bits, 1 << (bits - CompactList.GAP_BITS));
+    }
+
+    boolean isHeavy(long capState) {
+        return CapRule.hasSpentOver(capState, lightPoints);
+    }
+
+    /** Whether a list of so many plays may be compact, and is then smaller than an exact one. */
+    boolean suitsCompactList(long capState, int plays) {
+        return isHeavy(capState) && plays >= lightPoints / 2;
+    }
+}

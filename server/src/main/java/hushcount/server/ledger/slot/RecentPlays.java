@@ -1,0 +1,70 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.privacy.PlayHistory;
+
+/**
+ * The plays that a slot has taken since it was last repacked, in their order. Replaying an effect only appends to them.
+ * Their index is brought up to date when the judge searches, so a copy that only makes checkpoints never builds it.
+ *
+ * <pre>
+ * record: {@link Play} (8), listener's number (4)
+ * </pre>
+ */
+final class RecentPlays {
+    static final int RECORD_BYTES = 12;
+
+    private static final int LISTENER = 8;
+    private static final int LEAST_ROOM = 32;
+
+    private RecentPlays() {}
+
+    /** The region must have {@linkplain Region#makeRoomForPlays room}. */
+    static void append(Region region, int listener, long play) {
+        long record = region.recentPlay(region.plays++);
+        Memory.putLong(record, play);
+        Memory.putInt(record + LISTENER, listener);
+    }
+
+    static long play(Region region, int number) {
+        return Memory.getLong(region.recentPlay(number));
+    }
+
+    static int listener(Region region, int number) {
+        return Memory.getInt(region.recentPlay(number) + LISTENER);
+    }
+
+    /** It uses no more of the fingerprint than a heavy listener is judged by. */
+    static long indexHash(int listener, long play, Precision precision) {
+        return Hashing.mix(
+                (long) listener << Byte.SIZE | Play.keyIndex(play), Play.fingerprint(play, precision.heavyBits()));
+    }
+
+    /** Enters the plays that the index lacks. The region may move. */
+    static void index(Region region, Precision[] precisions) {
+        if (region.plays > region.playRoom) {
+            region.resize(region.listenerRoom, Math.max(LEAST_ROOM, region.plays + region.plays / 2));
+        }
+        for (int number = region.indexedPlays; number < region.plays; number++) {
+            long play = play(region, number);
+            region.playIndex.add(indexHash(listener(region, number), play, precisions[Play.keyIndex(play)]), number);
+        }
+        region.indexedPlays = region.plays;
+    }
+
+    /** Adds the listener's indexed plays whose fingerprints agree with the key's in their first bits. */
+    static void collect(Region region, int listener, long onKey, Precision precision, int bits, PlayHistory history) {
+        NumberIndex index = region.playIndex;
+        long hash = indexHash(listener, onKey, precision);
+        for (long cell = index.home(hash); ; cell = index.next(cell)) {
+            cell = index.seek(cell, hash);
+            int number = index.number(cell);
+            if (number < 0) {
+                return;
+            }
+            long play = play(region, number);
+            if (listener(region, number) == listener && Play.areOnOneKey(play, onKey, bits)) {
+                history.add(Play.minute(play));
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.server.store.HugePages;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A slot's memory, and where each part of it lies. The parts refer to each other by offsets and numbers, never by
+ * addresses, so the bytes in use are the slot's image.
+ *
+ * <pre>
+ * header | id filter | lists | heads | index of listeners | index of recent plays | recent plays
+ * </pre>
+ *
+ * The filter and the lists are most of a slot, and keep their size until it is repacked into another region. The other
+ * parts grow into address space that is reserved behind them, and takes no memory until it is used.
+ */
+final class Region implements AutoCloseable {
+    static final int HEADER_BYTES = 2 * Memory.LINE_BYTES;
+
+    private static final int LEAST_RESERVE_BYTES = 1 << 16;
+
+    final int keys;
+    final int headBytes;
+    final int filterLines;
+    final NumberIndex listenerIndex = new NumberIndex();
+    final NumberIndex playIndex = new NumberIndex();
+
+    // The parts' addresses. They change when the region grows.
+    long filter;
+    long lists;
+    long heads;
+    long recentPlays;
+
+    long listBytes;
+    int listeners;
+    /** How many listeners the heads and their index have room for. */
+    int listenerRoom;
+
+    int plays;
+    /** How many of the recent plays are in their index, and how many it has room for. */
+    int indexedPlays;
+
+    int playRoom;
+
+    private HugePages pages;
+    private long limit;
+
+    /** Takes over pages that hold zeros or an image. The caller sets the sizes of the parts, and then calls {@link #locate}. */
+    Region(HugePages pages, int keys, int filterLines) {
+        this.pages = pages;
+        this.keys = keys;
+        this.headBytes = Head.bytes(keys);
+        this.filterLines = filterLines;
+        locate();
+    }
+
+    /** A region without listeners, which has room for so many bytes after its filter. */
+    static Region empty(int keys, int filterLines, long furtherBytes) {
+        long bytes = HEADER_BYTES + (long) Memory.LINE_BYTES * filterLines;
+        return new Region(reserve(bytes + furtherBytes, bytes), keys, filterLines);
+    }
+
+    /** @param usedBytes how many are sure to be used, so that huge pages waste nothing on them */
+    static HugePages reserve(long mostBytes, long usedBytes) {
+        return new HugePages(2 * mostBytes + LEAST_RESERVE_BYTES, usedBytes);
+    }
+
+    /** Works out the parts' addresses from their sizes. */
+    void locate() {
+        limit = start() + pages.memory().byteSize();
+        filter = start() + HEADER_BYTES;
+        lists = filter + (long) Memory.LINE_BYTES * filterLines;
+        heads = Memory.roundUp(lists + listBytes, Memory.LINE_BYTES);
+        listenerIndex.place(Memory.roundUp(head(listenerRoom), Memory.LINE_BYTES), listenerRoom);
+        playIndex.place(listenerIndex.end(), playRoom);
+        recentPlays = playIndex.end();
+    }
+
+    long start() {
+        return pages.memory().address();
+    }
+
+    long head(int listener) {
+        return heads + (long) headBytes * listener;
+    }
+
+    long list(long account) {
+        return lists + Head.listOffset(account);
+    }
+
+    long recentPlay(int number) {
+        return recentPlays + (long) RecentPlays.RECORD_BYTES * number;
+    }
+
+    long usedBytes() {
+        return recentPlay(plays) - start();
+    }
+
+    MemorySegment used() {
+        return pages.memory().asSlice(0, usedBytes());
+    }
+
+    /** Says that the memory up to this address will be filled. */
+    void expectUseUpTo(long address) {
+        pages.preferHugePages(address - start());
+    }
+
+    void makeRoomForPlays(int count) {
+        if (recentPlay(plays + count) > limit) {
+            moveToNewPages(usedBytes(), recentPlay(plays + count) - start());
+        }
+    }
+
+    /** Enlarges the heads or the index of recent plays. That index is left empty, and so is the listeners' if it moved. */
+    void resize(int newListenerRoom, int newPlayRoom) {
+        boolean listenersMove = newListenerRoom != listenerRoom;
+        long oldBytes = usedBytes();
+        long oldRecentOffset = recentPlays - start();
+        listenerRoom = newListenerRoom;
+        playRoom = newPlayRoom;
+        locate();
+        if (recentPlay(plays) > limit) {
+            moveToNewPages(oldBytes, usedBytes());
+        } else {
+            expectUseUpTo(recentPlay(plays));
+        }
+        Memory.copy(start() + oldRecentOffset, recentPlays, (long) RecentPlays.RECORD_BYTES * plays);
+        if (listenersMove) {
+            listenerIndex.clear();
+        }
+        playIndex.clear();
+        indexedPlays = 0;
+    }
+
+    private void moveToNewPages(long oldBytes, long neededBytes) {
+        HugePages larger = reserve(neededBytes, neededBytes);
+        Memory.copy(start(), larger.memory().address(), oldBytes);
+        pages.close();
+        pages = larger;
+        locate();
+    }
+
+    @Override
+    public void close() {
+        pages.close();
+    }
+}

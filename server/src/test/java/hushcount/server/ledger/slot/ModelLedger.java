@@ -1,0 +1,101 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.privacy.Admission;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.CapRule;
+import hushcount.privacy.PlayHistory;
+import hushcount.wire.Verdict;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a slot must decide, in maps that keep every play in full. */
+final class ModelLedger {
+    private record Listener(long hash, int tag) {}
+
+    private record Counted(long fingerprint, int minute) {}
+
+    private static final class Account {
+        long capState;
+        int latestMinute;
+        /** By the part of the fingerprint that a heavy listener is judged by. */
+        final Map<Long, List<Counted>> plays = new HashMap<>();
+    }
+
+    private final Admission admission;
+    private final Precision[] precisions;
+    private final Map<Listener, Map<Integer, Account>> accounts = new HashMap<>();
+
+    ModelLedger(Calibration calibration) {
+        admission = new Admission(calibration);
+        precisions = Precision.of(calibration.parameters());
+    }
+
+    Outcome judge(TestEvent event, boolean wasTallied) {
+        admission.preferred = event.preferred();
+        for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
+            admission.capStates[keyIndex] = account(event, keyIndex).capState;
+            PlayHistory history = history(event, keyIndex);
+            admission.setPlays(keyIndex, history.plays(), history.latestMinute());
+        }
+        List<String> reserved = new ArrayList<>();
+        CapRule.Fit fit = admission.fit(event.minute(), event.ownMinute(), event.id());
+        boolean fits = fit == CapRule.Fit.FITS;
+        boolean sampled = !fits && !wasTallied && admission.samplesRefusal(event.id());
+        int countedKeys =
+                fits ? admission.count(event.minute(), event.id(), event.listenerHash(), Outcome.noting(reserved)) : 0;
+        if (sampled) {
+            admission.sampleRefusal(event.minute(), event.id(), Outcome.noting(reserved));
+        }
+        for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
+            Account account = account(event, keyIndex);
+            account.capState = admission.capStates[keyIndex];
+            if ((countedKeys >>> keyIndex & 1) != 0) {
+                namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
+                account.latestMinute = Math.max(account.latestMinute, event.minute());
+            }
+        }
+        Verdict verdict = fits ? Verdict.COUNTED : Verdict.valueOf("CAPPED_" + fit.name());
+        return new Outcome(verdict, countedKeys, reserved, fits || sampled);
+    }
+
+    private PlayHistory history(TestEvent event, int keyIndex) {
+        Account account = account(event, keyIndex);
+        boolean heavy = CapRule.pointsSpent(account.capState) > precisions[keyIndex].lightPoints();
+        PlayHistory history = new PlayHistory();
+        for (Counted play : namesakes(event, keyIndex)) {
+            if (heavy) {
+                history.add(endOfLargestNode(play.minute(), account.latestMinute));
+            } else if (play.fingerprint() == fingerprint(event, keyIndex)) {
+                history.add(play.minute());
+            }
+        }
+        return history;
+    }
+
+    private static int endOfLargestNode(int minute, int without) {
+        for (int width = 2048; width > 1; width /= 2) {
+            if (minute / width != without / width) {
+                return minute / width * width + width - 1;
+            }
+        }
+        return minute;
+    }
+
+    private List<Counted> namesakes(TestEvent event, int keyIndex) {
+        long prefix = fingerprint(event, keyIndex) >>> (Play.FINGERPRINT_BITS - precisions[keyIndex].heavyBits());
+        return account(event, keyIndex).plays.computeIfAbsent(prefix, _ -> new ArrayList<>());
+    }
+
+    private static long fingerprint(TestEvent event, int keyIndex) {
+        long onKey =
+                Play.onKey(event.listenerHash(), keyIndex, event.keyHashes().get(keyIndex));
+        return Play.fingerprint(onKey, Play.FINGERPRINT_BITS);
+    }
+
+    private Account account(TestEvent event, int keyIndex) {
+        return accounts.computeIfAbsent(new Listener(event.listenerHash(), event.listenerTag()), _ -> new HashMap<>())
+                .computeIfAbsent(keyIndex, _ -> new Account());
+    }
+}
