@@ -52,6 +52,6 @@ public final class PlayHistory {
      * minutes' charges stay exactly as they were. With the reference 600, for example, minutes 0 to 511 all become 511.
      */
     public static int coarsened(int minute, int reference) {
-        return minute | Integer.highestOneBit(minute ^ reference | 1) - 1;
+        return minute | (Integer.highestOneBit((minute ^ reference) | 1) - 1);
     }
 }

@@ -83,6 +83,6 @@ final class Head {
 
     static void notePlay(long account, int minute) {
         int word = Memory.getInt(account + LENGTH);
-        Memory.putInt(account + LENGTH, word & ~Play.MINUTE_MASK | Math.max(word & Play.MINUTE_MASK, minute));
+        Memory.putInt(account + LENGTH, (word & ~Play.MINUTE_MASK) | Math.max(word & Play.MINUTE_MASK, minute));
     }
 }

@@ -61,6 +61,6 @@ final class Memory {
 
     /** Rounds up to a multiple of a power of two. */
     static long roundUp(long bytes, int unit) {
-        return bytes + unit - 1 & -unit;
+        return (bytes + unit - 1) & -unit;
     }
 }

@@ -59,6 +59,6 @@ final class NumberIndex {
         while (Memory.getInt(cell) != 0) {
             cell = next(cell);
         }
-        Memory.putInt(cell, (int) hash & ~numberMask | number + 1);
+        Memory.putInt(cell, ((int) hash & ~numberMask) | (number + 1));
     }
 }

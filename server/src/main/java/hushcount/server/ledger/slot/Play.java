@@ -28,7 +28,7 @@ final class Play {
      * confused for everyone.
      */
     static long onKey(long listenerHash, int keyIndex, long keyHash) {
-        return Hashing.mix(listenerHash, keyHash) & -1L << FINGERPRINT_SHIFT | (long) keyIndex << KEY_INDEX_SHIFT;
+        return (Hashing.mix(listenerHash, keyHash) & -1L << FINGERPRINT_SHIFT) | (long) keyIndex << KEY_INDEX_SHIFT;
     }
 
     static long of(long onKey, int minute, int priceStep) {
@@ -46,11 +46,11 @@ final class Play {
     }
 
     static int keyIndex(long play) {
-        return (int) play >>> KEY_INDEX_SHIFT & Parameters.MAX_KEYS - 1;
+        return (int) play >>> KEY_INDEX_SHIFT & (Parameters.MAX_KEYS - 1);
     }
 
     static int priceStep(long play) {
-        return (int) play >>> PRICE_SHIFT & Charges.PRICE_STEPS - 1;
+        return (int) play >>> PRICE_SHIFT & (Charges.PRICE_STEPS - 1);
     }
 
     static int minute(long play) {
