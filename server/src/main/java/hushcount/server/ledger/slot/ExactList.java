@@ -38,7 +38,11 @@ final class ExactList {
         while (place > 0 && Play.fingerprint(play(list, place - 1), bits) >= wanted) {
             place--;
         }
-        for (long found; place < length && (found = Play.fingerprint(play(list, place), bits)) <= wanted; place++) {
+        for (; place < length; place++) {
+            long found = Play.fingerprint(play(list, place), bits);
+            if (found > wanted) {
+                return;
+            }
             if (found == wanted) {
                 history.add(Play.minute(play(list, place)));
             }
@@ -52,10 +56,12 @@ final class ExactList {
         for (int next = 0; next < news.count(); ) {
             long fingerprint = news.fingerprint(next);
             history.clear();
-            for (long play, found;
-                    read < oldLength
-                            && (found = Play.fingerprint(play = play(old, read), Play.FINGERPRINT_BITS)) <= fingerprint;
-                    read++) {
+            for (; read < oldLength; read++) {
+                long play = play(old, read);
+                long found = Play.fingerprint(play, Play.FINGERPRINT_BITS);
+                if (found > fingerprint) {
+                    break;
+                }
                 Memory.putLong(address(list, written++), play);
                 if (found == fingerprint) {
                     history.add(Play.minute(play));

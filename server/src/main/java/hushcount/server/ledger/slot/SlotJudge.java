@@ -79,7 +79,9 @@ public final class SlotJudge {
         long hash = events.listenerHashes[event];
         int tag = events.listenerTags[event];
         long id = events.fingerprints[event];
-        if (slot.hasOnlyIds() || slot.precisions.length != precisions.length || !slot.range().contains(hash)) {
+        if (slot.hasOnlyIds()
+                || slot.precisions.length != precisions.length
+                || !slot.range().contains(hash)) {
             throw new IllegalArgumentException("the slot does not hold this event's listener and day");
         }
         slot.makeSearchable();
@@ -127,7 +129,11 @@ public final class SlotJudge {
             int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
             if (Head.hasCompactList(account)) {
                 CompactList.collect(
-                        region.list(account), Head.listLength(account), onKeys[keyIndex], precision.heavyBits(), history);
+                        region.list(account),
+                        Head.listLength(account),
+                        onKeys[keyIndex],
+                        precision.heavyBits(),
+                        history);
             } else {
                 ExactList.collect(region.list(account), Head.listLength(account), onKeys[keyIndex], bits, history);
             }

@@ -150,8 +150,10 @@ class SlotModelTest {
                                 Effects.minuteOf(effects.mark(effect)),
                                 Effects.isCounted(effects.mark(effect)),
                                 layout.countedKeys(effects, effect),
-                                layout.isOfKey(effects, effect, 0, event.keyHashes().getFirst()),
-                                layout.isOfKey(effects, effect, 0, event.keyHashes().getFirst() + 1)))
+                                layout.isOfKey(
+                                        effects, effect, 0, event.keyHashes().getFirst()),
+                                layout.isOfKey(
+                                        effects, effect, 0, event.keyHashes().getFirst() + 1)))
                         .isEqualTo(List.of(
                                 event.listenerHash(),
                                 event.listenerTag(),
@@ -169,7 +171,8 @@ class SlotModelTest {
 
     /** Now and then does something to a slot that must change no verdict. Each repacking also audits it. */
     private void disturb(TestShard shard, int oneIn) throws IOException {
-        int slot = shard.slots.indexOf(random.nextBoolean() ? shard.slotOf(Streams.HEAVIEST) : shard.slotOf(random.nextLong()));
+        int slot = shard.slots.indexOf(
+                random.nextBoolean() ? shard.slotOf(Streams.HEAVIEST) : shard.slotOf(random.nextLong()));
         switch (random.nextInt(oneIn)) {
             case 0 -> shard.repack(slot, 1);
             case 1 -> shard.reopen(slot);
