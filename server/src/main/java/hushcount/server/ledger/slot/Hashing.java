@@ -17,6 +17,6 @@ final class Hashing {
 
     /** A number below the bound, from the high half of a hash. */
     static int below(long hash, int bound) {
-        return (int) ((hash >>> Integer.SIZE) * bound >>> Integer.SIZE);
+        return (int) (((hash >>> Integer.SIZE) * bound) >>> Integer.SIZE);
     }
 }

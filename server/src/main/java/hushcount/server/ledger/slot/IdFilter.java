@@ -51,6 +51,6 @@ final class IdFilter {
 
     /** Ids of one line agree in the hash's high bits, so the bits within the line come from a further product. */
     private static long bits(long hash) {
-        return hash * SPREAD >>> (Long.SIZE - WORDS * BITS_TO_PICK_BIT);
+        return (hash * SPREAD) >>> (Long.SIZE - WORDS * BITS_TO_PICK_BIT);
     }
 }

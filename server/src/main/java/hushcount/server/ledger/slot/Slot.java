@@ -37,7 +37,7 @@ public final class Slot implements AutoCloseable {
         this.region = region;
     }
 
-    /** @param expectedIds the filter's capacity. With more ids, it takes ever more new ones for known. */
+    /** A slot whose filter has room for so many ids. With more, it takes ever more new ones for known. */
     public static Slot empty(Calibration calibration, HashRange range, long expectedIds) {
         Precision[] precisions = Precision.of(calibration.parameters());
         int filterLines = IdFilter.linesFor(calibration.parameters(), expectedIds);

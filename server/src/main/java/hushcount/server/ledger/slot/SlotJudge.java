@@ -94,7 +94,7 @@ public final class SlotJudge {
         }
         countedKeys = 0;
         admission.preferred = preferred;
-        readPlays(region, listener, 0, minuteOfDay);
+        readPlays(region, listener, 0);
         CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
         if (fit != CapRule.Fit.FITS && (wasTallied || !admission.samplesRefusal(id))) {
             return verdictFor(fit);
@@ -104,7 +104,7 @@ public final class SlotJudge {
         }
         if (fit == CapRule.Fit.FITS) {
             for (int rollup = 1; rollup < onKeys.length; rollup++) {
-                readPlays(region, listener, rollup, minuteOfDay);
+                readPlays(region, listener, rollup);
             }
             countedKeys = admission.count(minuteOfDay, id, hash, sink);
         } else {
@@ -120,7 +120,7 @@ public final class SlotJudge {
     }
 
     /** Tells the admission of the listener's earlier plays of one of the event's keys. */
-    private void readPlays(Region region, int listener, int keyIndex, int minute) {
+    private void readPlays(Region region, int listener, int keyIndex) {
         history.clear();
         if (listener != Listeners.ABSENT) {
             Precision precision = precisions[keyIndex];
