@@ -28,9 +28,9 @@ record DayOfPlays(int listeners, List<long[]> byMinute) {
         for (long made = 0; made < events; ) {
             int size = day.load(random.nextInt(shape.listeners()));
             if (size >= fewest && size <= most) {
-                long listener = (long) listeners++ << Byte.SIZE | day.region();
+                long listener = ((long) listeners++ << Byte.SIZE) | day.region();
                 for (int event = 0; event < size; event++) {
-                    byMinute.get(day.minuteOfDay(event)).add(listener << TRACK_BITS | day.track(event));
+                    byMinute.get(day.minuteOfDay(event)).add((listener << TRACK_BITS) | day.track(event));
                 }
                 made += size;
             }
@@ -51,7 +51,7 @@ record DayOfPlays(int listeners, List<long[]> byMinute) {
     }
 
     static int trackOf(long play) {
-        return (int) play & (1 << TRACK_BITS) - 1;
+        return (int) play & ((1 << TRACK_BITS) - 1);
     }
 
     private static long[] shuffle(long[] values, SplittableRandom random) {

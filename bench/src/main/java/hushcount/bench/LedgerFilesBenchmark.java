@@ -41,7 +41,9 @@ import picocli.CommandLine.Option;
  * One shard's whole day through its files, on one thread, whose processor time includes the kernel's. Judging is not timed. With
  * {@code --open}, a new process instead opens the slots that such a day has left, as after a restart.
  */
-@Command(name = "ledger-files", description = "What a ledger's files cost a follower and a leader, and how soon they open.")
+@Command(
+        name = "ledger-files",
+        description = "What a ledger's files cost a follower and a leader, and how soon they open.")
 final class LedgerFilesBenchmark implements Callable<Integer> {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int DAY = 20_517;
@@ -83,7 +85,9 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
     @Option(names = "--open", description = "Open the slots in this folder, which --keep has left, and nothing else.")
     private @Nullable Path open;
 
-    @Option(names = "--gigabytes", description = "With --open: open them again and again, until they take so much memory.")
+    @Option(
+            names = "--gigabytes",
+            description = "With --open: open them again and again, until they take so much memory.")
     private double gigabytes = 2;
 
     @Option(names = "--readers", description = "With --open: threads that open slots.")
@@ -107,7 +111,8 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
     }
 
     private Figures playDay(Path folder) throws IOException {
-        var plays = DayOfPlays.generate(kind == Kind.ORDINARY ? Shape.REALISTIC : Shape.TIDEWELL, 1, Integer.MAX_VALUE, events);
+        var plays = DayOfPlays.generate(
+                kind == Kind.ORDINARY ? Shape.REALISTIC : Shape.TIDEWELL, 1, Integer.MAX_VALUE, events);
         Calibration calibration = Calibration.of(Parameters.DEFAULT.withCaps(
                 switch (kind) {
                     case TIDEWELL -> new Caps(8000, 8, 0, Repeats.SPACED);
@@ -119,7 +124,8 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
         long suspects = 0;
         long mostDiskBytes = 0;
         long mostMemoryBytes = 0;
-        try (var files = ShardFiles.empty(Environment.SYSTEM, folder.resolve("scratch"), HashRange.ALL, Limits.DEFAULT);
+        try (var files =
+                        ShardFiles.empty(Environment.SYSTEM, folder.resolve("scratch"), HashRange.ALL, Limits.DEFAULT);
                 var leader = new StandInLeader(calibration, 200_000)) {
             for (int minute = 0; minute < Tree.MINUTES; minute++) {
                 long[] ofMinute = plays.byMinute().get(minute);
@@ -255,6 +261,11 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
                 .put("process_seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3)
                 .put(
                         "process_cpu_seconds",
-                        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3);
+                        ProcessHandle.current()
+                                        .info()
+                                        .totalCpuDuration()
+                                        .orElseThrow()
+                                        .toMillis()
+                                / 1e3);
     }
 }

@@ -49,7 +49,8 @@ final class StandInLeader implements AutoCloseable, Admission.Sink {
             event.listenerTags[0] = listener;
             event.fingerprints[0] = ids.nextLong();
             keyHashes[0][0] = new SplittableRandom(plays[at]).nextLong();
-            Slot slot = Objects.requireNonNull(slots.floorEntry(hash)).getValue().slot();
+            Slot slot =
+                    Objects.requireNonNull(slots.floorEntry(hash)).getValue().slot();
             if (slot.mayHaveId(hash, event.fingerprints[0])) {
                 suspects.add(hash, listener, event.fingerprints[0]);
             }

@@ -69,7 +69,8 @@ record StoredLedger(List<Batch> sent, Instant clock, Outcome outcome) {
             publishUntil(cluster, now);
             Tally tally = new Tally();
             String resent = send(cluster, tally, sent);
-            String fresh = send(cluster, tally, List.of(new Batch(0, 2000, sent.getLast().listeners(), now)));
+            String fresh = send(
+                    cluster, tally, List.of(new Batch(0, 2000, sent.getLast().listeners(), now)));
             publishUntil(cluster, now.plus(ofMinutes(1)));
 
             List<List<Long>> counts = new ArrayList<>();
@@ -93,7 +94,9 @@ record StoredLedger(List<Batch> sent, Instant clock, Outcome outcome) {
         for (Batch batch : batches) {
             List<Play> plays = batch.plays();
             for (int from = 0; from < plays.size(); from += EVENTS_A_REQUEST) {
-                tally.post(cluster.api(Role.INGEST), plays.subList(from, Math.min(plays.size(), from + EVENTS_A_REQUEST)))
+                tally.post(
+                                cluster.api(Role.INGEST),
+                                plays.subList(from, Math.min(plays.size(), from + EVENTS_A_REQUEST)))
                         .forEach(status -> statuses.append(status.equals("late") ? 'l' : status.charAt(1)));
             }
         }

@@ -122,7 +122,9 @@ class StoredLedgerWriterIT {
         moveTo(MIDNIGHT.plus(ofMinutes(3)));
         send(1500, 500);
         moveTo(ERASURE);
-        await("snapshots", () -> hasFile(".*/raft/1/snapshot-\\d+/ledger") && hasFile(".*/raft/2/snapshot-\\d+/ledger"));
+        await(
+                "snapshots",
+                () -> hasFile(".*/raft/1/snapshot-\\d+/ledger") && hasFile(".*/raft/2/snapshot-\\d+/ledger"));
         send(300, 500);
         moveTo(ERASURE.plus(ofMinutes(1)));
         send(300, 500);

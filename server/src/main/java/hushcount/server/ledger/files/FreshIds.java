@@ -131,7 +131,7 @@ final class FreshIds {
     }
 
     private int cellOf(long hash) {
-        return (int) (hash * 0x9e37_79b9_7f4a_7c15L >>> Integer.SIZE) & (cells.length - 1);
+        return (int) ((hash * 0x9e37_79b9_7f4a_7c15L) >>> Integer.SIZE) & (cells.length - 1);
     }
 
     private int after(int cell) {

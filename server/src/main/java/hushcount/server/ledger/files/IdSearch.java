@@ -84,6 +84,6 @@ final class IdSearch {
     }
 
     private int cellOf(long listenerHash, long id) {
-        return (int) ((listenerHash ^ id) * 0x9e37_79b9_7f4a_7c15L >>> shift);
+        return (int) (((listenerHash ^ id) * 0x9e37_79b9_7f4a_7c15L) >>> shift);
     }
 }

@@ -40,7 +40,9 @@ final class PendingEffects {
         if (!newSlots.equals(slots)) {
             closePieces();
             slots = newSlots;
-            starts = slots.stream().mapToLong(slot -> slot.first() ^ Long.MIN_VALUE).toArray();
+            starts = slots.stream()
+                    .mapToLong(slot -> slot.first() ^ Long.MIN_VALUE)
+                    .toArray();
             buffers = new byte[starts.length][];
             filled = new int[starts.length];
             Arrays.fill(buffers, NO_BUFFER);
@@ -97,7 +99,8 @@ final class PendingEffects {
 
     private void requireFitting(Effects effects) {
         if (effects.size() != effectBytes) {
-            throw new IllegalArgumentException("the day's effects have " + effectBytes + " bytes, not " + effects.size());
+            throw new IllegalArgumentException(
+                    "the day's effects have " + effectBytes + " bytes, not " + effects.size());
         }
         var range = new HashRange(slots.getFirst().first(), slots.getLast().last());
         for (int index = 0; index < effects.count(); index++) {
@@ -107,13 +110,13 @@ final class PendingEffects {
         }
     }
 
-    /** A binary search by arithmetic alone, since no branch on a hash can be predicted. */
+    /** A binary search whose steps compile to conditional moves, since no branch on a hash can be predicted. */
     private int slotOf(long hash) {
         long sought = hash ^ Long.MIN_VALUE;
         int slot = 0;
         for (int left = starts.length; left > 1; left -= left >>> 1) {
             int half = left >>> 1;
-            slot += half & ~(Long.compare(sought, starts[slot + half]) >> 1);
+            slot = sought >= starts[slot + half] ? slot + half : slot;
         }
         return slot;
     }

@@ -36,11 +36,11 @@ final class RunFilter {
 
     private static long mix(long listenerHash, long id) {
         long product = (listenerHash ^ id) * 0x9e37_79b9_7f4a_7c15L;
-        return product ^ product >>> Integer.SIZE;
+        return product ^ (product >>> Integer.SIZE);
     }
 
     /** A shift uses the low six bits of its distance. */
     private static long bits(long from) {
-        return 1L << from | 1L << (from >>> 6) | 1L << (from >>> 12) | 1L << (from >>> 18);
+        return (1L << from) | (1L << (from >>> 6)) | (1L << (from >>> 12)) | (1L << (from >>> 18));
     }
 }

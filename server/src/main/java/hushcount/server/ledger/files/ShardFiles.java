@@ -112,7 +112,7 @@ public final class ShardFiles implements AutoCloseable {
         return new Reading(this, views);
     }
 
-    /** @param part the shard's range, or the part of it that a child takes */
+    /** Holds the present state of the shard's range, or of the part of it that a child takes. */
     public synchronized Capture capture(HashRange part) {
         requireWithinRange(part);
         days.values().forEach(StoredDay::closePieces);
@@ -208,12 +208,15 @@ public final class ShardFiles implements AutoCloseable {
     /** Waits for writes that are under way, after which the folder may be used again. Readings fail from now on. */
     @Override
     public void close() {
-        synchronized (this) {
-            closed = true;
-        }
-        for (Lock lock : List.of(upkeep, writingRuns)) {
-            lock.lock();
-            lock.unlock();
+        upkeep.lock();
+        writingRuns.lock();
+        try {
+            synchronized (this) {
+                closed = true;
+            }
+        } finally {
+            writingRuns.unlock();
+            upkeep.unlock();
         }
     }
 

@@ -54,7 +54,8 @@ class DiskFaultsTest {
         int start() throws IOException {
             root = disk.mount();
             Directories.deleteTree(root.resolve("draft"));
-            Optional<Path> newest = Directories.list(root.resolve("snapshots")).reversed().stream().findFirst();
+            Optional<Path> newest = Directories.list(root.resolve("snapshots")).reversed().stream()
+                    .findFirst();
             if (newest.isEmpty()) {
                 files = ShardFiles.empty(process, root.resolve("scratch"), HashRange.ALL, TINY);
                 return 0;
