@@ -264,9 +264,12 @@ paths:
       summary: Replace the catalogue (role operator)
       parameters:
         - {name: field, in: query, description: The key field that it describes. By default the first., schema: {type: string}}
+        - {name: split_artist, in: query, description: "What stands between several artists in one cell, or empty text for nothing. The other columns have such a parameter too.", schema: {type: string, default: "; "}}
+        - {name: date_format, in: query, description: "For release dates that do not start with their year, such as M/d/yyyy.", schema: {type: string}}
+        - {name: keep_spaces, in: query, description: Spaces around an id are part of it., schema: {type: boolean, default: false}}
         - {name: names, in: query, description: "For the field or a column, its name in the body, as in track=isrc.", style: form, explode: true, schema: {type: object, additionalProperties: {type: string}}}
       requestBody:
-        description: Records with the field and any of title, artist, album, label and released. A track has one for each artist.
+        description: Records with the field and any of title, artist, album, label and released. Several artists are a list in one, or have one each.
         required: true
         content:
           text/csv: {}
@@ -481,6 +484,7 @@ components:
               columns: {type: array, items: {enum: [title, artist, album, label, released]}}
               rows: {type: integer}
               stored: {type: [string, "null"], format: date-time}
+              warnings: {type: array, items: {type: string}, description: After a replacement. Cells that may mean something else than they were read as.}
     Rows:
       description: Rows. Only JSON has the members beside them.
       content:

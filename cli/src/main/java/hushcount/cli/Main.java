@@ -1,5 +1,7 @@
 package hushcount.cli;
 
+import java.nio.file.Path;
+import hushcount.cli.api.LocalPaths;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -99,7 +101,7 @@ public final class Main {
         System.exit(code);
     }
 
-    private static CommandLine commandLine(String[] args) {
+    static CommandLine commandLine(String[] args) {
         CommandLine root = new CommandLine(new Main());
         // Reflecting on every command's options would be a fifth of a short command's time.
         List<Class<?>> named = COMMANDS.stream()
@@ -107,7 +109,8 @@ public final class Main {
                         && command.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
-        return root.registerConverter(ZoneId.class, Times::zone)
+        return root.registerConverter(Path.class, LocalPaths::parse)
+.registerConverter(ZoneId.class, Times::zone)
                 .registerConverter(Instant.class, Times::instant)
                 .registerConverter(LocalDate.class, Times::day)
                 .registerConverter(Duration.class, Times::duration)
@@ -126,11 +129,21 @@ public final class Main {
         if (String.valueOf(misuse.getMessage()).startsWith("Missing required subcommand")) {
             command.usage(err);
         } else {
-            err.println(name + ": " + misuse.getMessage());
+            err.println(name + ": " + describe(misuse));
             UnmatchedArgumentException.printSuggestions(misuse, err);
             err.println("Try '" + name + " --help'.");
         }
         return ExitCode.USAGE;
+    }
+
+    /** Picocli calls a value of a list of files unmatched if it cannot be converted, and drops the reason. */
+    static String describe(ParameterException misuse) {
+        boolean takesFiles = misuse.getCommandLine().getCommandSpec().positionalParameters().stream()
+                .anyMatch(files -> files.isMultiValue() && files.auxiliaryTypes()[0] == Path.class);
+        String message = String.valueOf(misuse.getMessage());
+        return takesFiles && misuse instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption()
+                ? LocalPaths.refusalOfAddress(unmatched.getUnmatched().getFirst()).orElse(message)
+                : message;
     }
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) {

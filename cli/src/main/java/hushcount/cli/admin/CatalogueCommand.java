@@ -1,5 +1,7 @@
 package hushcount.cli.admin;
 
+import hushcount.server.catalogue.Catalogue;
+import hushcount.cli.api.Failure;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.send.FieldNames;
@@ -34,7 +36,7 @@ final class CatalogueCommand {
                             paramLabel = "FILE",
                             description =
                                     "CSV with a header, NDJSON or JSON, perhaps in gzip. A record has track, and any"
-                                            + " of title, artist, album, label and released. Repeat a track for each of its artists.")
+                                            + " of title, artist, album, label and released. Write two artists as 'Ada; Bo', as a JSON array, or in a record each.")
                     Path file,
             @Option(
                             names = "--describes",
@@ -47,11 +49,28 @@ final class CatalogueCommand {
                             paramLabel = "FIELD=NAME",
                             description = "The file's name for a column, such as track=isrc or 'title=Track Name'.")
                     @Nullable
-                    List<String> names)
+                    List<String> names,
+@Option(names = "--split", paramLabel = "COLUMN=SEPARATOR", description = "What stands between several names in one cell, such as 'artist=, '. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
+@Nullable List<String> separators,
+@Option(names = "--date-format", paramLabel = "PATTERN", description = "For release dates that do not start with their year, such as M/d/yyyy.")
+@Nullable String dateFormat,
+@Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.") boolean keepsSpaces)
             throws IOException {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
         if (field != null) {
             query.put("_field", field);
+        }
+        for (String option : separators == null ? List.<String>of() : separators) {
+            String[] parts = option.split("=", 2);
+            if (parts.length < 2 || !Catalogue.DETAILS.contains(parts[0]) || query.put("_split_" + parts[0], parts[1]) != null) {
+                throw Failure.misuse("--split takes one COLUMN=SEPARATOR for each of %s, such as 'artist=, '".formatted(String.join(", ", Catalogue.DETAILS)));
+            }
+        }
+        if (dateFormat != null) {
+            query.put("_date_format", dateFormat);
+        }
+        if (keepsSpaces) {
+            query.put("_keep_spaces", "true");
         }
         print(CatalogueUpload.send(api(), file, query));
     }

@@ -15,14 +15,16 @@ public final class CatalogueUpload {
 
     private CatalogueUpload() {}
 
-    /** Returns what the catalogue now holds. */
+    /** Prints the node's warnings about the file, and returns what the catalogue now holds. */
     public static JsonNode send(Api operator, Path file, Map<String, String> query) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new Failure(file + " is not a file");
         }
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
-            return operator.upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
+            JsonNode stored = operator.upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
+stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
+return stored;
         }
     }
 }

@@ -1,7 +1,7 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Failure;
-import hushcount.formats.input.ParsedEvent;
+import hushcount.formats.input.KeyRecords;
 import hushcount.server.catalogue.Catalogue;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -17,11 +17,11 @@ final class AmbiguousKeys {
      *
      * @param joinable those of the record's columns that are both the key's fields and the catalogue's columns
      */
-    static void refuseJoinedCells(ParsedEvent record, List<String> columns, List<String> joinable, String item) {
+    static void refuseJoinedCells(KeyRecords record, List<String> columns, List<String> joinable, String item) {
         for (String field : joinable) {
-            String value = record.field(columns.indexOf(field)).toString();
+            String value = record.value(columns.indexOf(field));
             if (value.contains(Catalogue.VALUE_SEPARATOR)
-                    && !record.field(columns.indexOf(item)).toString().isEmpty()) {
+                    && !record.value(columns.indexOf(item)).isEmpty()) {
                 throw new Failure(
                         "the %1$s \"%2$s\" may be one name or several. Give a record for each, or --field %1$s=%1$s if it is one."
                                 .formatted(field, value));

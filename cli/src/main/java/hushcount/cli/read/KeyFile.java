@@ -8,8 +8,7 @@ import hushcount.cli.send.Totals;
 import hushcount.formats.Json;
 import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.EventLayout;
-import hushcount.formats.input.EventReader;
-import hushcount.formats.input.ParsedEvent;
+import hushcount.formats.input.KeyRecords;
 import hushcount.server.read.RowLayout;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,6 +56,9 @@ final class KeyFile {
             description = "The file's name for a field, such as track=isrc.")
     List<String> fieldNames = new ArrayList<>();
 
+    @Option(names = "--keep-spaces", description = "Spaces around the file's values are part of them.")
+    boolean keepsSpaces;
+
     /**
      * The file's keys with their labels. The shared fields are added to each.
      *
@@ -101,7 +103,7 @@ final class KeyFile {
         }
         EventLayout layout = EventLayout.ofFields(
                 read, optional, renamed, field -> RowLayout.fieldColumn(field).name());
-        Consumer<ParsedEvent> check = record -> AmbiguousKeys.refuseJoinedCells(record, read, joinable, item);
+        Consumer<KeyRecords> check = record -> AmbiguousKeys.refuseJoinedCells(record, read, joinable, item);
         List<String> labels =
                 columns.stream().filter(column -> !keyFields.contains(column)).toList();
         List<List<String>> keysOfDay = Stream.concat(
@@ -126,27 +128,24 @@ final class KeyFile {
         return keyed.required("key").valueStream().map(JsonNode::asString).toList();
     }
 
-    /** A bad record fails the whole, since a sum without it would be wrong. */
-    private Set<List<String>> read(EventLayout layout, int columns, JsonNode day, Consumer<ParsedEvent> check)
+    private Set<List<String>> read(EventLayout layout, int columns, JsonNode day, Consumer<KeyRecords> check)
             throws IOException {
         Set<List<String>> records = new LinkedHashSet<>();
         long repeats = 0;
         try (InputStream in = new FileSource(file).open()) {
-            EventReader reader = EventReader.open(in, null, layout);
-            for (ParsedEvent record = reader.next(); record != null; record = reader.next()) {
-                if (record.problem() != null) {
-                    throw new Failure(file + ": " + record.problem() + advice(record.problem(), day));
-                }
+KeyRecords record = new KeyRecords(in, layout, keepsSpaces);
+while (record.next()) {
                 check.accept(record);
                 List<String> values = new ArrayList<>(columns);
                 for (int column = 0; column < columns; column++) {
-                    values.add(record.field(column).toString());
+                    values.add(record.value(column));
                 }
                 repeats += records.add(values) ? 0 : 1;
                 if (records.size() > MOST_KEYS) {
                     throw new Failure(file + " has more than 250,000 keys, the most in one look-up");
                 }
             }
+            record.notes().forEach(System.err::println);
         } catch (BadInputException e) {
             throw new Failure(file + ": " + e.getMessage() + advice(String.valueOf(e.getMessage()), day));
         }

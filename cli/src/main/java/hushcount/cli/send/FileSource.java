@@ -1,5 +1,6 @@
 package hushcount.cli.send;
 
+import hushcount.formats.input.UnseenNames;
 import hushcount.cli.api.Failure;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.GzipInput;
@@ -40,7 +41,9 @@ public record FileSource(Path file) {
             if (rules.followsCluster()) {
                 reader.allowAbsentFields();
             }
+            UnseenNames unseen = UnseenNames.ofConditions(rules.layout(row.fields()));
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
+                unseen.note(event);
                 if (event.isSkipped()) {
                     destination.skip();
                     continue;
@@ -51,7 +54,12 @@ public record FileSource(Path file) {
                 if (!rules.fields().equals(row.fields())) {
                     row = new Row(rules.fields());
                     reader.changeLayout(rules.layout(row.fields()));
+                    unseen = UnseenNames.ofConditions(rules.layout(row.fields()));
                 }
+            }
+            // It is no failure, since a part of a mixed source may well lack a name.
+            for (String unknown : unseen.names()) {
+                Progress.note("No record of %s has \"%s\", which --where names. Check its spelling.".formatted(name, unknown));
             }
         } catch (IOException e) {
             throw new Failure(name, e);

@@ -68,6 +68,11 @@ public final class LayoutOptions {
     @Nullable
     String pattern;
 
+    @Option(
+            names = "--one-line-rows",
+            description = "For CSV in which no cell holds a line end: a stray quote then costs only its line, and holds up no pipe.")
+    boolean oneLineRows;
+
     /** Names the fields that the options map although events do not need them, if there are any. */
     Optional<String> describeUnneeded(List<String> keyFields) {
         List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
@@ -104,7 +109,7 @@ public final class LayoutOptions {
                     renamed,
                     Conditions.parse(conditions),
                     TimeFormat.fromOptions(unit, zone, pattern),
-                    readIds && !idsFromContent);
+                    readIds && !idsFromContent).withOneLineRows(oneLineRows);
         } catch (IllegalArgumentException e) {
             throw Failure.misuse("--time-format: " + Failure.describe(e));
         }

@@ -75,6 +75,13 @@ final class PipeInput extends InputStream implements Arrivals {
         };
     }
 
+    @Override
+    public void noteOpenQuote(long line) {
+        Progress.note(
+                "Line %d opens a quote, and the lines after it are not sent until it is closed or the input ends. If no cell holds a line end, give --one-line-rows."
+                        .formatted(line));
+    }
+
     /** Fails as soon as the sending does. */
     private CompletableFuture<Integer> readWhileSending() throws IOException {
         CompletableFuture<Receipt> sent = destination.flush();

@@ -5,17 +5,14 @@ import static java.util.Objects.requireNonNullElseGet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +21,9 @@ class OpenPipeTest implements Destination {
     private static final String HEADER = "event_id,user,time,track";
 
     private final List<String> rows = new CopyOnWriteArrayList<>();
+    @TempDir
+    Path dir;
+
     private OutputStream pipe;
     private CompletableFuture<?> reading;
 
@@ -37,12 +37,11 @@ class OpenPipeTest implements Destination {
         return Receipt.FINAL.atOnce();
     }
 
-    @BeforeEach
-    void open(@TempDir Path dir) throws Exception {
+    private void open(LayoutOptions options) throws Exception {
         Path fifo = dir.resolve("pipe");
         assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
                 .isZero();
-        RowRules rules = RowRules.fixed(new LayoutOptions(), List.of("track"), true);
+        RowRules rules = RowRules.fixed(options, List.of("track"), true);
         reading = CompletableFuture.runAsync(
                 () -> new FileSource(fifo).sendTo(this, rules),
                 task -> Thread.ofPlatform().daemon().start(task));
@@ -56,7 +55,10 @@ class OpenPipeTest implements Destination {
     }
 
     @Test
-    void aStrayQuoteCostsOnlyItsLine() throws IOException {
+    void aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines() throws Exception {
+LayoutOptions options = new LayoutOptions();
+options.oneLineRows = true;
+open(options);
         write(HEADER + "\ne,u,@,\"Heroes\ne,u,@,a\ne,u,@,b\n");
         awaitRows("a quote is never closed", "a", "b");
 
@@ -65,25 +67,17 @@ class OpenPipeTest implements Destination {
     }
 
     @Test
-    void aFewRowsThatEndWithASeparatorAreNotHeldBack() throws IOException {
+    void aFewRowsThatEndWithASeparatorAreNotHeldBack() throws Exception {
+open(new LayoutOptions());
         write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
         awaitRows("a", "b");
     }
 
     @Test
-    void linesMayEndWithACarriageReturnAlone() throws IOException {
+    void linesMayEndWithACarriageReturnAlone() throws Exception {
+open(new LayoutOptions());
         write(HEADER + "\re,u,@,a\re,u,@,b\r");
         awaitRows("a", "b");
-    }
-
-    @Test
-    @KnownBug(ids = "R6", shownBy = "the rows of one quoted cell")
-    void aCellWhoseWriterPausesInsideItIsNotReadAsRows() throws IOException {
-        write(HEADER + "\ne,u,@,\"title\ne,other,@,forged\n");
-        Eventually.holdsWithin(Duration.ofMinutes(1), () -> rows.size() >= 2);
-        write("end\"\n");
-
-        assertThat(rows).as("the rows of one quoted cell").doesNotContain("forged");
     }
 
     /** An @ stands for a time. */

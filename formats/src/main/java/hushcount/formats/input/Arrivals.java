@@ -14,4 +14,7 @@ public interface Arrivals {
     }
 
     Patience beginPatience();
+
+    /** Is told that a CSV cell's quote has outlasted the patience, and holds up the lines after it. */
+    default void noteOpenQuote(long line) {}
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvCells {
     private static final byte[] DATABASE_NULL = "\\N".getBytes(UTF_8);
     private static final byte[][] NULL_WORDS = Stream.of(
-                    "NULL", "null", "(null)", "None", "NaN", "nan", "NA", "<NA>", "N/A", "#N/A", "undefined")
+                    "NULL", "null", "(null)", "None", "NaN", "nan", "NA", "<NA>", "NaT", "N/A", "#N/A", "undefined")
             .map(word -> word.getBytes(UTF_8))
             .toArray(byte[][]::new);
     private static final Pattern ROUNDED = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]{2}");
@@ -36,12 +36,26 @@ final class CsvCells {
 
     /** In a key these words are text: NA is Namibia, and None a title. */
     static @Nullable String checkId(Value value, boolean quoted) {
+        return !quoted && isNullWord(value)
+                ? shown(value) + "is how programs write a null; if it is an id, put it in quotes"
+                : null;
+    }
+
+    /** For a value that may be empty. Taken as text, a dump's nulls would be an artist named NULL, and a large one. */
+    static void emptyIfNull(Value value, boolean quoted) {
+        value.wasNullWord = !quoted && isNullWord(value);
+        if (value.wasNullWord || (!quoted && is(value, DATABASE_NULL))) {
+            value.length = 0;
+        }
+    }
+
+    private static boolean isNullWord(Value value) {
         for (byte[] word : NULL_WORDS) {
-            if (!quoted && is(value, word)) {
-                return shown(value) + "is how programs write a null; if it is an id, put it in quotes";
+            if (is(value, word)) {
+                return true;
             }
         }
-        return null;
+        return false;
     }
 
     /** A data frame writes 42 as 42.0 once its column has a gap, which would give one listener two budgets. */
@@ -53,15 +67,10 @@ final class CsvCells {
     }
 
     /** A mistyped key is not refused by the cluster: it reads as pure noise. */
-    static @Nullable String checkTypedKey(Value value, boolean quoted) {
-        String text = value.toString();
-        if (FormulaGuard.isGuarded(text)) {
-            return shown(value) + "starts with the apostrophe that keeps a spreadsheet from running it; take that off,"
-                    + " or give the keys as JSON";
-        }
-        return !quoted && (text.startsWith(" ") || text.endsWith(" "))
-                ? shown(value) + (text.startsWith(" ") ? "starts" : "ends")
-                        + " with a space; take that off, or put the value in quotes"
+    static @Nullable String checkTypedKey(Value value) {
+        return FormulaGuard.isGuarded(value.toString())
+                ? shown(value) + "starts with the apostrophe that keeps a spreadsheet from running it; take that off,"
+                        + " or give the keys as JSON"
                 : null;
     }
 

@@ -20,6 +20,7 @@ final class CsvHeader {
 
     private final List<String> names;
     private final int[] columnOfSource;
+    private final List<String> foldedKeyColumns;
 
     CsvHeader(List<String> names, EventLayout layout, long line, boolean mayLackFields) throws BadInputException {
         this.names = names;
@@ -33,7 +34,7 @@ final class CsvHeader {
                     .filter(i -> fits.test(names.get(i)))
                     .toArray();
             if (columns.length == 0
-                    && (layout.isOptional(source) || (mayLackFields && layout.holdsOnlyFields(source)))) {
+                    && (layout.mayBeAbsent(source) || (mayLackFields && layout.holdsOnlyFields(source)))) {
                 columns = new int[] {ABSENT};
             } else if (columns.length != 1) {
                 String fault = columns.length == 0 ? "no column" : "more than one column";
@@ -46,7 +47,7 @@ final class CsvHeader {
                                 fault,
                                 wanted,
                                 IntStream.range(0, columnOfSource.length)
-                                        .filter(other -> !layout.isOptional(other))
+                                        .filter(other -> !layout.mayBeAbsent(other))
                                         .mapToObj(layout.sources()::get)
                                         .collect(Collectors.joining(", ")),
                                 Excerpts.ofNames(names),
@@ -55,6 +56,10 @@ final class CsvHeader {
             }
             columnOfSource[source] = columns[0];
         }
+        foldedKeyColumns = IntStream.range(0, columnOfSource.length)
+                .filter(source -> !layout.mayBeEmpty(source))
+                .mapToObj(source -> folded(layout.sources().get(source)))
+                .toList();
     }
 
     static List<String> splitAtAnySeparator(String line) {
@@ -90,6 +95,11 @@ final class CsvHeader {
 
     static boolean namesSource(String cell, EventLayout layout) {
         return namedSources(List.of(cell), layout) > 0;
+    }
+
+    /** In any spelling. A header that the file could go on with must have each of these. */
+    boolean isNameOfKeyColumn(String cell) {
+        return foldedKeyColumns.contains(folded(cell));
     }
 
     /** In any order. */

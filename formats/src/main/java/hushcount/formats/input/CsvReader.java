@@ -46,12 +46,13 @@ final class CsvReader implements EventReader {
     private long lastDoubtfulLine;
 
     private String doubt = "";
+    private long lineOfLastOpenQuote;
 
     CsvReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
         this.layout = layout;
-        row = new CsvRow(input, this::holdsRows);
-        wholeRow = new CsvRow(input, this::holdsRows);
+        row = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
+        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         keyRows = layout.listsKeys() ? new KeyFileRows(layout) : null;
@@ -158,7 +159,7 @@ final class CsvReader implements EventReader {
             rowInUse = input.at(0) != Input.END;
             if (!rowInUse || header == null) {
                 if (keyRows != null) {
-                    keyRows.requireConfirmedHeader();
+                    keyRows.requireNoDoubt();
                 }
                 return null;
             }
@@ -250,6 +251,13 @@ final class CsvReader implements EventReader {
         return null;
     }
 
+    private void noteOpenQuote() {
+        if (lineOfLastOpenQuote != line) {
+            lineOfLastOpenQuote = line;
+            input.arrivals().noteOpenQuote(line);
+        }
+    }
+
     /** Whether several lines of a row would each pass for one, if quotes meant nothing. */
     private boolean holdsRows(String rowText) {
         CsvHeader columns = header;
@@ -281,7 +289,10 @@ final class CsvReader implements EventReader {
                 Value value = event.open(source);
                 row.copy(columns.columnOf(source), value);
                 if (layout.listsKeys() && columns.isOfCounts()) {
+                    event.noteFromAnswer();
                     CsvCells.removeFormulaGuard(value);
+                } else if (layout.isFreeText(source)) {
+                    CsvCells.emptyIfNull(value, row.isQuoted(columns.columnOf(source)));
                 }
                 String cellFault = cellFault(columns, source, value);
                 if (cellFault != null) {
@@ -300,7 +311,7 @@ final class CsvReader implements EventReader {
         if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
             return "is not valid UTF-8; save the file as CSV UTF-8";
         }
-        if (event.isTime(source) || layout.isOptional(source) || (layout.listsKeys() && columns.isOfCounts())) {
+        if (event.isTime(source) || layout.mayBeEmpty(source) || (layout.listsKeys() && columns.isOfCounts())) {
             return null;
         }
         boolean quoted = row.isQuoted(columns.columnOf(source));
@@ -312,6 +323,6 @@ final class CsvReader implements EventReader {
         if (fault == null && isUser) {
             fault = CsvCells.checkUser(value);
         }
-        return fault == null && layout.listsKeys() ? CsvCells.checkTypedKey(value, quoted) : fault;
+        return fault == null && layout.listsKeys() ? CsvCells.checkTypedKey(value) : fault;
     }
 }

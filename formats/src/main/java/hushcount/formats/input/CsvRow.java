@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.input.ParsedEvent.Value;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells of the row at the start of the input, without consuming it, so that a bad row can be cut short. */
@@ -13,7 +12,8 @@ final class CsvRow {
     static final int MOST_COLUMNS = 1024;
 
     private final Input input;
-    private final Predicate<String> holdsRows;
+    private final boolean isOneLine;
+    private final Runnable onLongWait;
     private final int[] starts = new int[MOST_COLUMNS];
     private final int[] ends = new int[MOST_COLUMNS];
     private final boolean[] quoted = new boolean[MOST_COLUMNS];
@@ -25,9 +25,13 @@ final class CsvRow {
     private int length;
     private int lines;
 
-    /** Takes the text of a row so far, and tells whether its lines look like rows of their own. */
-    CsvRow(Input input, Predicate<String> holdsRows) {
-        this.holdsRows = holdsRows;
+    /**
+     * @param isOneLine whether a line's end ends the row, also inside quotes
+     * @param onLongWait is run when a pipe keeps a cell of several lines open
+     */
+    CsvRow(Input input, boolean isOneLine, Runnable onLongWait) {
+        this.isOneLine = isOneLine;
+        this.onLongWait = onLongWait;
         this.input = input;
     }
 
@@ -107,9 +111,12 @@ final class CsvRow {
             if (b < 0 || (b == '"' && input.at(offset + 1) != '"')) {
                 return offset;
             }
-            // In a pipe that stays open, a stray quote would hold up the rows after it for as long as no other comes.
-            if (isLineEnd(b) && !input.comesSoon(offset + 1) && holdsRows.test(text(offset))) {
+            if (isLineEnd(b) && isOneLine) {
                 return offset;
+            }
+            // A stray quote and a cell whose writer has paused look alike. To give up would read a listener's text as events.
+            if (isLineEnd(b) && !input.comesSoon(offset + 1)) {
+                onLongWait.run();
             }
             offset += b == '"' ? 1 : 0;
             lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;
@@ -194,11 +201,7 @@ final class CsvRow {
     }
 
     String text() {
-        return text(length);
-    }
-
-    private String text(int end) {
-        return new String(input.bytes(), input.start(), end, UTF_8);
+        return new String(input.bytes(), input.start(), length, UTF_8);
     }
 
     int length() {

@@ -23,7 +23,13 @@ public final class EventLayout {
     private final Wanted paths = new Wanted();
     private final int sourcesOfParts;
     private final TimeFormat timeFormat;
-    private final BitSet optional = new BitSet();
+    /** Sources that a CSV header may lack. */
+    private final BitSet mayBeAbsent = new BitSet();
+    /** Sources that are names and not keys, and may be empty. */
+    private final BitSet freeText = new BitSet();
+
+    private boolean takesArrays;
+    private boolean hasOneLineRows;
     /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
     final int[][] choices;
 
@@ -70,7 +76,8 @@ public final class EventLayout {
     /**
      * For records that are not events, such as a list of keys. Only {@link ParsedEvent#field} is read.
      *
-     * @param optional those of the fields that are free text, and empty where a record lacks them
+     * @param optional those of the fields that are free text, and empty where a record lacks them. The input must still
+     *     have one that is renamed.
      */
     public static EventLayout ofFields(List<String> fields, List<String> optional, Map<String, String> renamed) {
         return ofFields(fields, optional, renamed, field -> field);
@@ -84,11 +91,29 @@ public final class EventLayout {
                 field, Stream.of(inAnswers.apply(field), field).distinct().toList()));
         renamed.forEach((field, name) -> names.put(field, List.of(name)));
         EventLayout layout = new EventLayout(List.of(), fields, names, List.of(), TimeFormat.RFC_3339);
-        layout.optional.set(0, layout.sources.size());
-        fields.stream()
-                .filter(field -> !optional.contains(field))
-                .forEach(field -> layout.optional.clear(layout.source(renamed.getOrDefault(field, field))));
+        layout.mayBeAbsent.set(0, layout.sources.size());
+        BitSet keys = new BitSet();
+        for (String field : fields) {
+            int source = layout.source(renamed.getOrDefault(field, field));
+            (optional.contains(field) ? layout.freeText : keys).set(source);
+            if (!optional.contains(field) || renamed.containsKey(field)) {
+                layout.mayBeAbsent.clear(source);
+            }
+        }
+        layout.freeText.andNot(keys);
         return layout;
+    }
+
+    /** Lets free text be a JSON array. It must be called before the layout is used. */
+    public EventLayout withArrays() {
+        takesArrays = true;
+        return this;
+    }
+
+    /** Says whether each line of CSV is a row, whatever quote it leaves open. It must be called before the layout is used. */
+    public EventLayout withOneLineRows(boolean oneLine) {
+        hasOneLineRows = oneLine;
+        return this;
     }
 
     /** The layout that the HTTP interface takes: fields under their own names, and RFC 3339 times. */
@@ -128,8 +153,28 @@ public final class EventLayout {
         return source >= sourcesOfParts;
     }
 
-    boolean isOptional(int source) {
-        return optional.get(source);
+    int fieldCount() {
+        return timePart() - FIRST_FIELD_PART;
+    }
+
+    boolean mayBeAbsent(int source) {
+        return mayBeAbsent.get(source);
+    }
+
+    boolean isFreeText(int source) {
+        return freeText.get(source);
+    }
+
+    boolean mayBeEmpty(int source) {
+        return mayBeAbsent(source) || isFreeText(source);
+    }
+
+    boolean takesArray(int source) {
+        return takesArrays && isFreeText(source);
+    }
+
+    boolean hasOneLineRows() {
+        return hasOneLineRows;
     }
 
     /** Whether it is read for key fields and nothing else. */

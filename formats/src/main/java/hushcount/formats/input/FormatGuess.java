@@ -19,6 +19,9 @@ final class FormatGuess {
                     ? Format.NDJSON
                     : Format.JSON;
         }
+        if (JsonArrayReader.rowsOfAnswer(input, offset, layout) > 0) {
+            return Format.JSON;
+        }
         // Pasted NDJSON may start with comments or a code fence.
         while ("#/`".indexOf(input.at(offset)) >= 0) {
             offset = nextLine(input, offset);

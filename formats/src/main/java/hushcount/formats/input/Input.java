@@ -147,6 +147,10 @@ final class Input {
         return bytes;
     }
 
+    Arrivals arrivals() {
+ return arrivals;
+ }
+
     int start() {
         return start;
     }

@@ -1,5 +1,6 @@
 package hushcount.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -9,14 +10,42 @@ final class JsonArrayReader implements EventReader {
     private JsonEventParser parser;
     private long line = 1;
     private boolean closed;
+    private final boolean inAnswer;
 
     JsonArrayReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
         parser = new JsonEventParser(layout);
+        skipBlanks();
+        int rows = rowsOfAnswer(input, 0, layout);
+        inAnswer = rows > 0;
+        for (int offset = 0; offset < rows; offset++) {
+            line += input.at(offset) == '\n' ? 1 : 0;
+        }
+        input.consume(rows);
         if (skipBlanks() != '[') {
             throw broken("JSON input must be an array of events; one object a line is NDJSON (application/x-ndjson)");
         }
         input.consume(1);
+    }
+
+    /** An answer in JSON is an object that ends with its rows. Returns the offset of their array, or 0 for other input. */
+    static int rowsOfAnswer(Input input, int from, EventLayout layout) throws IOException {
+        if (!layout.listsKeys() || input.at(from) != '{') {
+            return 0;
+        }
+        String lastText = "";
+        for (int offset = from + 1, depth = 1; depth > 0 && input.at(offset) >= 0; offset++) {
+            int b = input.at(offset);
+            if (b == '[' && depth == 1 && lastText.equals("rows")) {
+                return offset;
+            } else if (b == '"') {
+                int start = offset + 1;
+                offset = closingQuote(input, start);
+                lastText = input.at(offset) == '"' ? new String(input.bytes(), input.start() + start, offset - start, UTF_8) : "";
+            }
+            depth += b == '{' || b == '[' ? 1 : b == '}' || b == ']' ? -1 : 0;
+        }
+        return 0;
     }
 
     @Override
@@ -31,6 +60,10 @@ final class JsonArrayReader implements EventReader {
             closed = true;
             input.consume(1);
             first = skipBlanks();
+            if (inAnswer && first == '}') {
+                input.consume(1);
+                first = skipBlanks();
+            }
         }
         if (closed) {
             if (first != Input.END) {
@@ -64,14 +97,14 @@ final class JsonArrayReader implements EventReader {
             } else if (b == '}' || b == ']') {
                 whole = --depth == 0;
             } else if (b == '"') {
-                offset = closingQuote(offset + 1);
+                offset = closingQuote(input, offset + 1);
             } else if (b == '\n') {
                 line++;
             }
         }
     }
 
-    private int closingQuote(int from) throws IOException {
+    private static int closingQuote(Input input, int from) throws IOException {
         int offset = input.find(from, '"', '\\');
         while (input.at(offset) == '\\') {
             offset = input.find(offset + 2, '"', '\\');

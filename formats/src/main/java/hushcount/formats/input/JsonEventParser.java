@@ -29,6 +29,8 @@ public final class JsonEventParser {
     private static final JsonFactory FACTORY = factoryForNamesUpTo(MOST_REMEMBERED_NAME_BYTES);
     private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] LINE_END = {'\n'};
+    private static final String HALF_A_PAIR = "is not valid Unicode: it has half of a surrogate pair";
+    private static final int MOST_ITEMS = 1000;
     private static final int MOST_MESSAGE_CHARS = 160;
     private static final int REGISTRY_PREFIX_BYTES = 5;
 
@@ -75,7 +77,7 @@ public final class JsonEventParser {
         }
         try {
             try {
-                if (!flat.read(bytes, from, to, event)) {
+                if (layout.listsKeys() || !flat.read(bytes, from, to, event)) {
                     event.begin(line);
                     event.setRaw(bytes, start, to);
                     readRecord(bytes, from, to);
@@ -153,12 +155,17 @@ public final class JsonEventParser {
 
     private void readObject(Wanted wanted, int depth) throws Malformed {
         while (next() != JsonToken.END_OBJECT) {
-            read(wanted.named(parser.currentName()), next(), depth);
+            String name = parser.currentName();
+            if (layout.listsKeys() && depth == 1 && (name.equals("stddev") || name.equals("movement_low"))) {
+                event.noteFromAnswer();
+            }
+            read(wanted.named(name), next(), depth);
         }
     }
 
     private void read(Wanted wanted, JsonToken token, int depth) throws Malformed {
-        if (wanted.source != EventLayout.UNREAD) {
+        boolean isList = token == JsonToken.START_ARRAY && wanted.source != EventLayout.UNREAD && layout.takesArray(wanted.source);
+        if (wanted.source != EventLayout.UNREAD && !isList) {
             take(wanted.source, token);
         }
         if (!token.isStructStart()) {
@@ -170,8 +177,14 @@ public final class JsonEventParser {
         if (token == JsonToken.START_OBJECT) {
             readObject(wanted, depth + 1);
         } else {
+            if (isList) {
+                event.open(wanted.source).items = new ArrayList<>();
+            }
             int index = 0;
             for (JsonToken item = next(); item != JsonToken.END_ARRAY; item = next()) {
+                if (isList) {
+                    takeItem(wanted.source, item);
+                }
                 read(wanted.at(index++), item, depth + 1);
             }
         }
@@ -194,7 +207,23 @@ public final class JsonEventParser {
         } else if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT && !fractionalTime && !flag) {
             event.refuse(source, "must be text or an integer");
         } else if (!encode(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength(), value)) {
-            event.refuse(source, "is not valid Unicode: it has half of a surrogate pair");
+            event.refuse(source, HALF_A_PAIR);
+        }
+    }
+
+    private void takeItem(int source, JsonToken token) {
+        Value item = new Value();
+        List<String> items = event.itemsOf(source);
+        if (token == JsonToken.VALUE_NULL) {
+            return;
+        } else if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT) {
+            event.refuse(source, "must be text, or an array of texts");
+        } else if (!encode(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength(), item)) {
+            event.refuse(source, HALF_A_PAIR);
+        } else if (item.length > ParsedEvent.MOST_VALUE_BYTES || items.size() == MOST_ITEMS) {
+            event.refuse(source, "may have 1,000 elements of 1,024 bytes at most");
+        } else {
+            items.add(item.toString());
         }
     }
 

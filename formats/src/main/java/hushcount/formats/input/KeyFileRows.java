@@ -1,5 +1,9 @@
 package hushcount.formats.input;
 
+import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +27,9 @@ final class KeyFileRows {
 
     private record Cell(int column, String text) {}
 
+    private static final Pattern WORDS = Pattern.compile("[^0-9:]*(: .*)?");
+    private static final Pattern NUMBERED_WORDS = Pattern.compile("[^0-9:]+[0-9]{1,2}");
+
     private final EventLayout layout;
     /** Records' cells that spell a column's name. */
     private final Set<Cell> namesAsValues = new HashSet<>();
@@ -30,6 +37,13 @@ final class KeyFileRows {
     private boolean hasRecords;
     /** A row that was taken for a header by its width. A ragged record has another width too, so a sound one must follow. */
     private @Nullable Place unconfirmedHeader;
+
+    /** By the cell that spells a column's name, rows that were read as records and may have been headers. */
+    private final Map<Cell, Place> doubtful = new LinkedHashMap<>();
+    /** Such cells that a row has which is surely a record. */
+    private final Set<Cell> surelyValues = new HashSet<>();
+
+    private List<String> lastRecord = List.of();
 
     KeyFileRows(EventLayout layout) {
         this.layout = layout;
@@ -61,8 +75,50 @@ final class KeyFileRows {
         if (likeHeader && hasRecords && !likeEarlierRecords) {
             throw place.get().isAmbiguous();
         }
+        noteDoubts(header, cells, likeHeader, place);
         hasRecords = true;
+        lastRecord = cells;
         return false;
+    }
+
+    /**
+     * A row such as {@code Name,Track} names too few columns to pass for a header, yet may be one. It is a record if it is a file's
+     * first, if its key is no word, or if the row before it has the same cell. That clears all rows with that cell, before and after.
+     *
+     * @param isCleared whether the row names most columns, and has been found to be a record all the same
+     */
+    private void noteDoubts(CsvHeader header, List<String> cells, boolean isCleared, Supplier<Place> place) {
+        for (int column = 0; column < cells.size(); column++) {
+            String text = cells.get(column);
+            if (!header.isNameOfKeyColumn(text)) {
+                continue;
+            }
+            Cell cell = new Cell(column, text);
+            boolean repeated = column < lastRecord.size() && lastRecord.get(column).equals(text);
+            if (!hasRecords || isCleared || repeated || hasKeyThatIsNoName(header, cells)) {
+                surelyValues.add(cell);
+                doubtful.remove(cell);
+            } else if (!surelyValues.contains(cell)) {
+                doubtful.computeIfAbsent(cell, _ -> place.get());
+            }
+        }
+    }
+
+    /** A name such as col1 may end in a digit, so that shows a key only if the key before it has one too. */
+    private boolean hasKeyThatIsNoName(CsvHeader header, List<String> cells) {
+        return IntStream.range(0, Math.min(cells.size(), lastRecord.size()))
+                .filter(header::isRead)
+                .anyMatch(column -> !WORDS.matcher(cells.get(column)).matches()
+                        && (!NUMBERED_WORDS.matcher(cells.get(column)).matches()
+                                || NUMBERED_WORDS.matcher(lastRecord.get(column)).matches()));
+    }
+
+    /** For a file's end. */
+    void requireNoDoubt() throws BadInputException {
+        requireConfirmedHeader();
+        if (!doubtful.isEmpty()) {
+            throw doubtful.values().iterator().next().isAmbiguous();
+        }
     }
 
     /** A file of one column shows no separator, so the header of a file that was joined to it can be a single cell. */
@@ -74,13 +130,17 @@ final class KeyFileRows {
         }
     }
 
-    void requireConfirmedHeader() throws BadInputException {
+    private void requireConfirmedHeader() throws BadInputException {
         if (unconfirmedHeader != null) {
             throw unconfirmedHeader.isAmbiguous();
         }
     }
 
-    private boolean beginsFile() {
+    private boolean beginsFile() throws BadInputException {
+        if (!doubtful.isEmpty()) {
+            requireNoDoubt();
+        }
+        surelyValues.clear();
         namesAsValues.clear();
         hasRecords = false;
         return true;

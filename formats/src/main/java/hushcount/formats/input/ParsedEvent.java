@@ -1,5 +1,6 @@
 package hushcount.formats.input;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.wire.EventRules;
@@ -18,6 +19,11 @@ public final class ParsedEvent {
         // Room for one more character, so that writers check the limit once for each.
         final byte[] bytes = new byte[MOST_VALUE_BYTES + 4];
         int length;
+        /** The elements of a JSON array that stood in its place. */
+        List<String> items = List.of();
+        /** Whether it is empty because the input had a word such as NULL. */
+        boolean wasNullWord;
+
         private @Nullable String fault;
 
         public byte[] bytes() {
@@ -40,6 +46,7 @@ public final class ParsedEvent {
     private final int[] chosen;
 
     private boolean skipped;
+    private boolean fromAnswer;
     private boolean lacksField;
     private int missingSource;
     private long line;
@@ -86,7 +93,25 @@ public final class ParsedEvent {
     }
 
     public Value field(int index) {
-        return values[chosen[EventLayout.FIRST_FIELD_PART + index]];
+        return values[sourceOfField(index)];
+    }
+
+    int sourceOfField(int index) {
+        return chosen[EventLayout.FIRST_FIELD_PART + index];
+    }
+
+    /** Whether the record names the source at all, if only as null. */
+    boolean has(int source) {
+        return values[source].length != MISSING;
+    }
+
+    /** Whether it is a row of counts or movers that hushcount wrote, whose values need no cleaning. */
+    boolean isFromAnswer() {
+        return fromAnswer;
+    }
+
+    void noteFromAnswer() {
+        fromAnswer = true;
     }
 
     public long timeMillis() {
@@ -102,12 +127,15 @@ public final class ParsedEvent {
         this.line = line;
         problem = null;
         skipped = false;
+        fromAnswer = false;
         lacksField = false;
         missingSource = EventLayout.UNREAD;
         rawFrom = rawTo = 0;
         for (Value value : values) {
             value.length = MISSING;
             value.fault = null;
+            value.items = List.of();
+ value.wasNullWord = false;
         }
     }
 
@@ -129,6 +157,10 @@ public final class ParsedEvent {
         }
         value.length = 0;
         return value;
+    }
+
+    List<String> itemsOf(int source) {
+        return values[source].items;
     }
 
     /** The first reason stands. */
@@ -208,7 +240,7 @@ public final class ParsedEvent {
             }
         }
         int first = sources[0];
-        if (layout.isOptional(first)) {
+        if (layout.mayBeEmpty(first)) {
             return first;
         }
         int length = values[first].length;

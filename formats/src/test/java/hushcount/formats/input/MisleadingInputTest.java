@@ -12,9 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -222,12 +220,28 @@ class MisleadingInputTest {
         assertThat(readKeys(file, List.of("track"))).containsExactly("a", "b");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "track,title\na,x\nName,Track\ny,b",
+        "track,title\ntrk:1,x\ncol1,TRACK\ny,trk:2",
+        "track,title\na,x\nTrack,Name\nb,y",
+        "track,title\na,x\nName,Track\ny,b\nName,Track\nz,c",
+        "track,title\na,x\nName,Track\ny,b\ntrack,title\nc,Track"})
+    void aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey(String file) {
+        assertThatThrownBy(() -> readKeys(file, List.of("track")))
+                .hasMessageContainingAll("line 3", "a record or another file's header");
+    }
+
     @Test
-    @KnownBug(ids = "A4", shownBy = "the header is no key")
-    void aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey() {
-        assertThat(catchThrowable(() -> readKeys("track,title\na,x\nName,Track\ny,b", List.of("track"))))
-                .as("the header is no key")
-                .isNotNull();
+    void norIsOneThatNamesOneOfTwoFields() {
+        assertThatThrownBy(() -> readKeys("track,region\na,US\nCountry,Track\nDE,b"))
+                .hasMessageContainingAll("line 3", "a record or another file's header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t1,Video\nt2,Track", "USRC17607839,Video\nGBAYE0601498,Track", "trk:a,Video\ntrk:b,Track"})
+    void aRowWhoseKeyIsAnIdIsARecordThoughItAloneSpellsTheField(String rows) throws IOException {
+        assertThat(readKeys("track,kind\n" + rows, List.of("track"))).hasSize(2);
     }
 
     @ParameterizedTest
@@ -290,11 +304,10 @@ class MisleadingInputTest {
 
     @Test
     void aTypedKeyIsRefusedWhereItIsProbablyMistyped() throws IOException {
-        List<String> keys = readKeys("track,region\na, US\na ,US\n'+44,US\n\" a\",US\n'Tis,US");
-        assertThat(keys.get(0)).contains("starts with a space");
-        assertThat(keys.get(1)).contains("ends with a space");
-        assertThat(keys.get(2)).contains("apostrophe");
-        assertThat(keys).endsWith(" a|US", "'Tis|US");
+        assertThat(readKeys("track,region\n'+44,US\n'Tis,US"))
+                .satisfiesExactly(
+                        guarded -> assertThat(guarded).contains("apostrophe"),
+                        plain -> assertThat(plain).isEqualTo("'Tis|US"));
     }
 
     @Test

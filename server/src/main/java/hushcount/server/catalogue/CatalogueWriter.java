@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
 public final class CatalogueWriter implements Closeable {
     public static final int MOST_MEBIBYTES = 2000;
     /** Every answer that names an item holds and joins all its rows. */
-    private static final int MOST_ROWS_OF_ITEM = 1000;
+    static final int MOST_ROWS_OF_ITEM = 1000;
 
     private static final int CELLS = 1 + Catalogue.DETAILS.size();
 

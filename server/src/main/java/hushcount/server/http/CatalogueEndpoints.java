@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import java.util.ArrayList;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -32,6 +33,10 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
     }
 
     private void describe(Exchange exchange) {
+        exchange.reply().json(description());
+    }
+
+    private Map<String, @Nullable Object> description() {
         Catalogue catalogue = catalogues.current();
         StoredCatalogue stored = releases.view().schedule().catalogue();
         Map<String, @Nullable Object> answer = new LinkedHashMap<>();
@@ -39,7 +44,7 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
         answer.put("columns", catalogue.columns());
         answer.put("rows", catalogue.rows());
         answer.put("stored", stored != null && stored.file().equals(catalogue.id()) ? stored.stored() : null);
-        exchange.reply().json(answer);
+        return answer;
     }
 
     private void replace(Exchange exchange) throws IOException, InterruptedException {
@@ -57,11 +62,18 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
         List<String> details = Catalogue.DETAILS.stream()
                 .filter(detail -> !parameters.keys().getFirst().fields().contains(detail))
                 .toList();
-        CatalogueInput input = new CatalogueInput(field, details, query.fields());
+        Map<String, String> separators = new LinkedHashMap<>();
+        for (String detail : Catalogue.DETAILS) {
+            separators.compute(detail, (_, _) -> query.option("split_" + detail));
+        }
+        String dateFormat = query.option("date_format");
+        boolean keepsSpaces = query.flag("keep_spaces");
+        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces);
+        List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.token().name(), null, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
-                input.copy(body, writer);
+                warnings.addAll(input.copy(body, writer));
                 exchange.reserve((long) Long.BYTES * writer.rows());
                 writer.finish();
             } catch (InterruptedException e) {
@@ -69,7 +81,9 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
                 throw new InterruptedIOException();
             }
         });
-        describe(exchange);
+        Map<String, @Nullable Object> answer = description();
+        answer.put("warnings", warnings);
+        exchange.reply().json(answer);
     }
 
     private void remove(Exchange exchange) throws IOException {

@@ -1,0 +1,69 @@
+package hushcount.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A pipe whose writer pauses after every byte, for longer than any patience, gives what a file gives. */
+class PausedPipeTest implements Arrivals {
+    private static final String CELL_WITH_ROWS = "e,u,@,\"title\ne,other,@,forged\nend\"\ne,u,@,last\n";
+
+    private final List<Long> openQuotes = new ArrayList<>();
+
+    @Override
+    public Patience beginPatience() {
+        return () -> false;
+    }
+
+    @Override
+    public void noteOpenQuote(long line) {
+        openQuotes.add(line);
+    }
+
+    @Test
+    void aCellWhoseWriterPausesInsideItIsNotReadAsRows() throws IOException {
+        assertThat(tracks(paused(CELL_WITH_ROWS), this)).doesNotContain("forged").endsWith("last");
+        assertThat(openQuotes).containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {CELL_WITH_ROWS, "e,u,@,\"Heroes\ne,u,@,a\ne,u,@,b\n", "e,u,@,\"two\nlines\"\ne,u,@,a\n"})
+    void pausesChangeNoRow(String rows) throws IOException {
+        assertThat(tracks(paused(rows), this)).isEqualTo(tracks(new ByteArrayInputStream(file(rows)), CERTAIN));
+    }
+
+    private static byte[] file(String rows) {
+        return ("event_id,user,time,track\n" + rows.replace("@", EventReaderTest.TIME)).getBytes(UTF_8);
+    }
+
+    private static InputStream paused(String rows) {
+        return new ByteArrayInputStream(file(rows)) {
+            @Override
+            public synchronized int available() {
+                return 0;
+            }
+
+            @Override
+            public synchronized int read(byte[] bytes, int offset, int length) {
+                return super.read(bytes, offset, Math.min(length, 1));
+            }
+        };
+    }
+
+    private static List<String> tracks(InputStream in, Arrivals arrivals) throws IOException {
+        EventReader reader = EventReader.open(in, null, EventLayout.standard(List.of("track")), arrivals);
+        List<String> tracks = new ArrayList<>();
+        for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
+            tracks.add(event.problem() != null ? event.problem() : event.field(0).toString());
+        }
+        return tracks;
+    }
+}

@@ -1,0 +1,149 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A catalogue as people's tools write it gives the same sums as a clean one, or the cause is named. */
+class CatalogueImportTest extends WithStagedNode {
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            `` ! track,artist/hit,Ada; Bo
+            `` ! track,artist/hit,"Ada;  Bo; Ada; "
+            `` ! {"track":"hit","artist":["Ada",null," Bo"]}
+            `` ! track,artist/hit,"[""Ada"", ""Bo""]"
+            ?split_artist=, ! track,artist/hit,"Ada, Bo"
+            ?artist=names&split_artist=%7C ! [{"track":" hit ","names":"Ada|Bo"}]
+            """)
+    void aCellMayListSeveralArtists(String query, String file) throws Exception {
+        assertThat(store(query, file.replace('/', '\n')).json().get("rows").asInt())
+                .isEqualTo(2);
+        assertThat(groups("artist")).containsExactly("Ada", "Bo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "ndjson", "json"})
+    void anExportIsReadBackAsTheCatalogueThatItCameFrom(String format) throws Exception {
+        store("", """
+                track,title,artist,label,released
+                hit,"Paper; Lanterns",Ada,Harbour,1999
+                hit,"Paper; Lanterns","None",Attic,2026-03-06
+                b-side,=Velvet,"NULL",,
+                """);
+        String export = "/v1/releases/latest/counts?format=" + format;
+        String before = node.get(export).text();
+        String sums = node.get("/v1/top?group_by=artist").text();
+
+        assertThat(store("", before).json().get("warnings")).isEmpty();
+
+        assertThat(node.get(export).text()).isEqualTo(before);
+        assertThat(node.get("/v1/top?group_by=artist").text()).isEqualTo(sums);
+    }
+
+    @Test
+    void aNameMayHoldTheSeparatorInAnArrayOrIfNoneIsChosen() throws Exception {
+        store("", "{\"track\":\"hit\",\"artist\":[\"Hi; Lo\"]}");
+        assertThat(groups("artist")).containsExactly("Hi; Lo");
+        store("?split_artist=", "track,artist\nhit,Hi; Lo");
+        assertThat(groups("artist")).containsExactly("Hi; Lo");
+    }
+
+    @Test
+    void manyCellsThatLookLikeListsGetAWarningAndAFewDoNot() throws Exception {
+        String soloists =
+                IntStream.range(0, 30).mapToObj(n -> "t" + n + ",Ada\n").collect(Collectors.joining());
+        String file = "track,artist\n" + soloists + "hit,\"Tyler, The Creator\"\n";
+
+        assertThat(warnings("", file)).isEmpty();
+        assertThat(warnings("", file + "duet,\"Ada, Bo\"\n")).contains("2 of 32", "--split 'artist=, '");
+        assertThat(warnings("?split_artist=", file + "duet,\"Ada, Bo\"\n")).isEmpty();
+        assertThat(warnings("", "track,album\nhit,Low Tide; Best Of")).contains("--split 'album=; '");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL", "\\N", "None", "nan", "#N/A", "[]"})
+    void aDumpsNullIsNoArtist(String cell) throws Exception {
+        JsonNode stored = store("", "track,title,artist\nhit,One," + cell).json();
+
+        assertThat(stored.get("columns")).extracting(JsonNode::asString).containsExactly("title");
+    }
+
+    @Test
+    void aWordThatWasTakenForANullIsReported() throws Exception {
+        assertThat(warnings("", "track,title\nhit,None")).contains("read as empty: 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            ?artist=name ! track,names|hit,Ada ! no column "name"
+            ?artist=name ! {"track":"hit","names":"Ada"} ! no record has "name"
+            `` ! {"track":"hit","artist":[{"name":"Ada"}]} ! an array of texts
+            `` ! {"track":["hit"]} ! must be text
+            `` ! track,released|hit,4/26/2024 ! --date-format
+            `` ! track,released|hit,06032026 ! --date-format
+            ?date_format=d/M/yyyy ! track,released|hit,4/26/2024 ! line 2
+            ?date_format=M/d/yy ! track,released|hit,4/26/99 ! four digits
+            ?date_format=mm/dd/yyyy ! track,released|hit,04/26/2024 ! mind the case
+            """)
+    void whatCannotBeReadIsRefusedWithItsCause(String query, String file, String cause) throws Exception {
+        assertThat(store(query, file.replace('|', '\n')).refusal())
+                .startsWith("400")
+                .contains(cause);
+    }
+
+    @Test
+    void aColumnThatIsNamedMayBeEmptyInSomeRecords() throws Exception {
+        assertThat(store("?artist=name", "track,name\nhit,\nb-side,Bo").status())
+                .isEqualTo(200);
+        assertThat(store("?artist=name", "{\"track\":\"hit\"}\n{\"track\":\"b-side\",\"name\":\"Bo\"}")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'',20260306,2026-03-06",
+        "'',2026/3/6,2026-03-06",
+        "'',1999-00-00,1999",
+        "'',1999-04-00,1999-04",
+        "'',1999.0,1999",
+        "'',0000-00-00,''",
+        "?date_format=M/d/yyyy,4/26/2024,2024-04-26",
+        "?date_format=M/d/yyyy,1999,1999",
+    })
+    void releaseDatesAreReadAsDatabasesAndSpreadsheetsWriteThem(String query, String text, String date)
+            throws Exception {
+        assertThat(store(query, "track,released\nhit," + text).status()).isEqualTo(200);
+        assertThat(node.get("/v1/counts?" + HIT).json().path("released").asString(""))
+                .isEqualTo(date);
+    }
+
+    private StagedNode.Answer store(String query, String body) throws Exception {
+        return node.post("operator", "/v1/catalogue" + query, "text/csv", body);
+    }
+
+    private String warnings(String query, String body) throws Exception {
+        return store(query, body)
+                .json()
+                .get("warnings")
+                .valueStream()
+                .map(JsonNode::asString)
+                .collect(Collectors.joining(" "));
+    }
+
+    private List<String> groups(String column) throws Exception {
+        return node.lookUp("{'group_by':['" + column + "'],'keys':[{'track':'hit','region':'US'}]}")
+                .json()
+                .get("rows")
+                .valueStream()
+                .map(row -> row.get(column).asString())
+                .toList();
+    }
+}
