@@ -9,6 +9,8 @@ import hushcount.privacy.TallyRule;
 import hushcount.privacy.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.figure.Fetch;
+import hushcount.server.read.release.Release;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.time.Duration;
@@ -68,14 +70,10 @@ public final class CapFit {
                 .flatMap(preferred -> Tallies.keys(release.parameters(), 0, List.of(), preferred).stream())
                 .toList();
         Fetch tallies = new Fetch(
-                counters,
-                release,
-                keys,
-                release.landmarks().tallyMinutes(minute).map(each -> midnight + each));
+                counters, release, keys, Estimator.tallyMinutes(minute).map(each -> midnight + each));
         tallies.await(env, FOR_TALLIES);
         double refused = new Estimator(
                         release.calibration(),
-                        release.landmarks(),
                         0,
                         (tier, at) -> IntStream.iterate(tier, key -> key < keys.size(), key -> key + tiers)
                                 .mapToLong(key -> Objects.requireNonNullElse(tallies.count(key, midnight + at), 0L))
