@@ -12,6 +12,8 @@ paths:
     post:
       summary: Send events and get a verdict for each (role ingest)
       description: Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip.
+      parameters:
+        - {name: refusals_ok, in: query, description: "Answer 200 in place of 207, for log shippers that would send again.", schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -33,6 +35,29 @@ paths:
         "200":
           description: For producers that keep a position for each cluster, as the Kafka connector does.
           content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ingest/bookmarks:
+    get:
+      summary: How far a connector has read each partition (role ingest)
+      parameters:
+        - {name: reader, in: query, required: true, schema: {type: string}, example: plays}
+      responses:
+        "200":
+          description: None for a reader that has saved none.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Bookmarks"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Save how far a connector has read (role ingest)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Bookmarks"}
+            example: {places: [{reader: plays, partition: 0, log: a-topic-id, offset: 1200}]}
+      responses:
+        "200":
+          description: Most of the controller's nodes have synced them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Bookmarks"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/fields:
     get:
@@ -501,6 +526,20 @@ components:
         text/csv: {}
         application/vnd.apache.parquet: {}
   schemas:
+    Bookmarks:
+      type: object
+      required: [places]
+      properties:
+        places:
+          type: array
+          items:
+            type: object
+            required: [reader, partition, log, offset]
+            properties:
+              reader: {type: string, maxLength: 64}
+              partition: {type: integer}
+              log: {type: string, maxLength: 64, description: Tells a partition from an earlier one of its name.}
+              offset: {type: integer, description: The first that was not read.}
     Since: {description: "A minute's start, a date, or a length of time before the release, such as 1h.", type: string}
     Time: {type: string, format: date-time}
     Text: {description: "Up to 1,024 bytes. An integer means its digits.", type: [string, integer], minLength: 1}

@@ -1,5 +1,6 @@
 package hushcount.client;
 
+import hushcount.wire.NodeUrls;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcException.Kind;
@@ -51,7 +52,7 @@ final class HttpRoutes {
 
     /** Fails with an {@link RpcException}. */
     CompletableFuture<RouteTable> fetch(URI url, Duration timeout) {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve(RouteTable.HTTP_PATH))
+        HttpRequest request = HttpRequest.newBuilder(NodeUrls.at(url, RouteTable.HTTP_PATH))
                 .header("Authorization", "Bearer " + token)
                 .header("Accept", RouteTable.WITH_CELLS + ", */*")
                 .build();

@@ -18,6 +18,9 @@ import picocli.CommandLine.ScopeType;
 
 /** The options by which a command finds its cluster. */
 public final class Connection {
+    public static final String UNDERSCORE_IN_HOST =
+            "a host's name cannot have an underscore, in Java's HTTP client or in a certificate. Use its address, or an alias without one";
+
     private static final URI DEFAULT_URL = URI.create("http://127.0.0.1:7700");
     private static final int LAST = 900;
 
@@ -132,6 +135,9 @@ public final class Connection {
             }
         } catch (URISyntaxException e) {
             // Reported below.
+        }
+        if (text.matches("\\s*https?://[^/]*_.*")) {
+            throw refusal.apply("'" + text + "': " + UNDERSCORE_IN_HOST);
         }
         throw refusal.apply("'" + text + "' is not a node's URL, such as " + DEFAULT_URL);
     }

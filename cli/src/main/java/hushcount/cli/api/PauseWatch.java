@@ -1,5 +1,6 @@
 package hushcount.cli.api;
 
+import hushcount.wire.NodeUrls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -60,7 +61,7 @@ record PauseWatch(HttpClient http) {
     private boolean answers(URI node) throws InterruptedException {
         try {
             http.send(
-                            HttpRequest.newBuilder(node.resolve("/healthz"))
+                            HttpRequest.newBuilder(NodeUrls.at(node, "/healthz"))
                                     .timeout(FOR_PROBE)
                                     .build(),
                             BodyHandlers.ofInputStream())

@@ -111,6 +111,10 @@ public final class Kafka {
                 admin.describeTopics(List.of(topic), options).allTopicNames().thenApply(topics -> topics.get(topic)));
     }
 
+    public static String clusterId(Admin admin) {
+        return String.valueOf(join(admin.describeCluster().clusterId()));
+    }
+
     /** Unlike those that our consumers see, these lie beyond any open transaction. */
     public static Map<TopicPartition, Long> uncommittedEnds(Admin admin, List<TopicPartition> partitions) {
         Map<TopicPartition, Long> ends = new HashMap<>();

@@ -46,6 +46,11 @@ final class LogEnds {
         inTransaction.clear();
     }
 
+    /** Where a partition ends at least once it has a marker more, and the transaction is committed. */
+    synchronized long afterMarkerAndCommit(int partition) {
+        return ends.getOrDefault(partition, 0L) + 2;
+    }
+
     synchronized boolean wereCut() {
         return wereCut;
     }

@@ -1,5 +1,7 @@
 package hushcount.cli.read;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.api.Api;
@@ -87,7 +89,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     /**
      * The release that the topic needs next, or none if the topic is new.
      *
-     * @param resumeAt the user's word for it, which counts only once the markers have expired
+     * @param resumeAt the user's word for it, which counts only where the markers cannot tell
      */
     Optional<Instant> nextRelease(@Nullable Instant resumeAt) {
         refuseUnevenEnds();
@@ -96,12 +98,21 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
                     "Kafka has deleted the last marker in " + topic + ", so going on could skip or repeat"
                             + " releases. Run this once with --resume-at, and the minute after the last one that was published.");
         }
+        Optional<Instant> next = lastRelease.map(last -> last.plusSeconds(60));
+        if (tail.mayHaveEmptiedPartition()) {
+            if (next.isEmpty() || !next.get().equals(resumeAt)) {
+                throw new Failure(
+                        "Kafka has lost the end of %s, unless its empty partitions were added after its last release, whose markers do not say. If they were, run this once with --resume-at %s. Otherwise export to a new topic."
+                                .formatted(topic, next.orElse(null)));
+            }
+            return next;
+        }
         if (!lostItsPlace && resumeAt != null) {
             throw new Failure("leave out --resume-at: " + topic + " has not lost its last marker");
         }
         return Optional.ofNullable(resumeAt)
                 .map(time -> time.truncatedTo(ChronoUnit.MINUTES))
-                .or(() -> lastRelease.map(last -> last.plusSeconds(60)));
+                .or(() -> next);
     }
 
     private void refuseUnevenEnds() {
@@ -269,11 +280,15 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
             awaitStored();
             partitions().forEach(partition -> marked.add(partition.partition()));
             byte[] width = Integer.toString(marked.size()).getBytes(UTF_8);
+            byte[] leastEnds = IntStream.range(0, marked.size())
+                    .mapToObj(partition -> Long.toString(ends.afterMarkerAndCommit(partition)))
+                    .collect(Collectors.joining(","))
+                    .getBytes(UTF_8);
             for (int partition : marked) {
                 marker.put("partition_rows", rows.getOrDefault(partition, 0L));
                 ProducerRecord<byte[], byte[]> record =
                         new ProducerRecord<>(topic, partition, TopicTail.MARKER_KEY, Json.write(marker));
-                record.headers().add(TopicTail.WIDTH_HEADER, width);
+                record.headers().add(TopicTail.WIDTH_HEADER, width).add(TopicTail.ENDS_HEADER, leastEnds);
                 send(record, _ -> {});
             }
         }

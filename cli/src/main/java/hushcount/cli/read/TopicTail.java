@@ -29,9 +29,15 @@ final class TopicTail {
     /** A marker's header: how many partitions got it. Without it, an emptied one can look like one that was added since. */
     static final String WIDTH_HEADER = "hushcount-partitions";
 
+    /**
+     * A marker's header: for each partition, the offset that it has reached at least with this release. Retention deletes a
+     * partition's markers but keeps its end, so a shorter one has lost records.
+     */
+    static final String ENDS_HEADER = "hushcount-ends";
+
     private static final Duration POLL = Duration.ofMillis(200);
 
-    private record Marker(long offset, Instant release, long rows, long partitionRows, int width) {}
+    private record Marker(long offset, Instant release, long rows, long partitionRows, int width, List<Long> leastEnds) {}
 
     private final Map<Integer, Marker> markers = new HashMap<>();
     /** Kafka has deleted their markers. */
@@ -88,7 +94,8 @@ final class TopicTail {
                                 Instant.parse(json.required("release").asString()),
                                 json.path("rows").asLong(0),
                                 json.path("partition_rows").asLong(0),
-                                width == null ? 0 : Integer.parseInt(new String(width.value(), UTF_8))));
+                                width == null ? 0 : Integer.parseInt(new String(width.value(), UTF_8)),
+leastEnds(record)));
                     } else if (record.offset() < last && RowRecords.isRow(record)) {
                         lastRows.merge(partition.partition(), record.offset(), Math::max);
                     }
@@ -96,6 +103,13 @@ final class TopicTail {
             }
         }
         return found;
+    }
+
+    private static List<Long> leastEnds(ConsumerRecord<byte[], byte[]> marker) {
+        Header header = marker.headers().lastHeader(ENDS_HEADER);
+        return header == null
+                ? List.of()
+                : Arrays.stream(new String(header.value(), UTF_8).split(",")).map(Long::valueOf).toList();
     }
 
     /** By partition, the offset after all that is settled. */
@@ -120,8 +134,9 @@ final class TopicTail {
         boolean isLost = false;
         for (int partition = 0; partition < partitionCount; partition++) {
             Marker last = markers.get(partition);
-            boolean isBehind =
-                    last == null ? partition < width && !expired.contains(partition) : last.release.isBefore(newest);
+            boolean isBehind = last != null
+                    ? last.release.isBefore(newest)
+                    : expired.contains(partition) ? endsTooSoon(partition) : partition < width;
             // Kafka finishes a commit after a crash even if the partition has lost some of its records.
             boolean isTorn = lastRows.getOrDefault(partition, -1L) > (last == null ? -1 : last.offset);
             isLost |= (isBehind || isTorn) && !open.contains(partition);
@@ -150,6 +165,19 @@ final class TopicTail {
         return Optional.of(cause
                 + " Going on could skip or repeat rows. Export to a new topic%s, with --from the first minute that is missing."
                         .formatted(isLost ? "" : " in that case"));
+    }
+
+    private boolean endsTooSoon(int partition) {
+        return markers.values().stream()
+                .map(Marker::leastEnds)
+                .anyMatch(least -> partition < least.size() && ends.getOrDefault(partition, 0L) < least.get(partition));
+    }
+
+    /** The markers of 2.0.0 do not say how many partitions got one, so an emptied one looks like one that was added since. */
+    boolean mayHaveEmptiedPartition() {
+        return !markers.isEmpty()
+                && markers.values().stream().allMatch(marker -> marker.width == 0)
+                && markers.size() + expired.size() < partitionCount;
     }
 
     /** How many partitions the last release went to. Where no marker says, only missing rows tell of a lost one. */

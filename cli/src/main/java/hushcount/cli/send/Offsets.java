@@ -30,6 +30,7 @@ final class Offsets implements ConsumerRebalanceListener {
     private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(5);
 
     private final Consumer<?, ?> consumer;
+    private final GroupBookmark bookmark;
     private final Mark mark;
     private final Refusals refusals;
     private final BooleanSupplier topicChanged;
@@ -50,7 +51,8 @@ final class Offsets implements ConsumerRebalanceListener {
     private record Poll(
             CompletableFuture<Receipt> accounted, Map<TopicPartition, OffsetAndMetadata> next, boolean inDoubt) {}
 
-    Offsets(Consumer<?, ?> consumer, Mark mark, Refusals refusals, BooleanSupplier topicChanged) {
+    Offsets(Consumer<?, ?> consumer, GroupBookmark bookmark, Mark mark, Refusals refusals, BooleanSupplier topicChanged) {
+this.bookmark = bookmark;
         this.mark = mark;
         this.topicChanged = topicChanged;
         this.consumer = consumer;
@@ -71,6 +73,7 @@ final class Offsets implements ConsumerRebalanceListener {
         marked.replaceAll((_, offset) -> Mark.plain(offset));
         try {
             consumer.commitSync(marked, COMMIT_PATIENCE);
+bookmark.note(marked);
         } catch (KafkaException e) {
             noteIfPassing(e);
         }
@@ -96,6 +99,7 @@ final class Offsets implements ConsumerRebalanceListener {
                 watchTopic();
             }
             commit();
+            bookmark.saveIfDue();
         }
     }
 
@@ -202,6 +206,7 @@ final class Offsets implements ConsumerRebalanceListener {
             startOverIfTopicChanged();
             markHeld();
             consumer.commitSync(ready, COMMIT_PATIENCE);
+bookmark.note(ready);
             ready.clear();
         } catch (KafkaException e) {
             noteIfPassing(e);

@@ -1,5 +1,6 @@
 package hushcount.cli.send;
 
+import java.util.Optional;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 final class Positions {
     private final Consumer<?, ?> consumer;
     private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
+    private final GroupBookmark bookmark;
     private final Mark mark;
     private final boolean mayPassGaps;
     private boolean isTopicNew;
@@ -26,8 +28,10 @@ final class Positions {
     Positions(
             Consumer<?, ?> consumer,
             Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets,
+            GroupBookmark bookmark,
             Mark mark,
             boolean mayPassGaps) {
+        this.bookmark = bookmark;
         this.mark = mark;
         this.formerOffsets = formerOffsets;
         this.consumer = consumer;
@@ -41,7 +45,8 @@ final class Positions {
 
     /**
      * Where each of a topic's partitions that has no offset begins. A group's first member commits them for all, so one that
-     * lacks an offset later was added since, and the group is owed all its records.
+     * lacks an offset later was added since, and the group is owed all its records. A group that lacks them all is new
+     * only if the cluster has no bookmark of it. An offset before the partition's first makes the next poll find the gap.
      */
     Map<TopicPartition, OffsetAndMetadata> firstOffsets(String topic) {
         Set<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
@@ -51,6 +56,13 @@ final class Positions {
         committed.values().removeIf(Objects::isNull);
         partitions.removeAll(committed.keySet());
         Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(partitions));
+        Optional<Map<Integer, Long>> unread = bookmark.read();
+        if (unread.isPresent()) {
+            // What is still there is read again, since deleting a group's offsets is how operators ask for that.
+            offsets.replaceAll(
+                    (partition, first) -> Math.min(first, unread.get().getOrDefault(partition.partition(), 0L)));
+            return toCommit(offsets);
+        }
         if (isTopicNew || committed.values().stream().anyMatch(Mark::isOn)) {
             offsets.replaceAll((_, _) -> 0L);
         }

@@ -11,12 +11,28 @@ final class TopicIdentity {
 
     private final Admin admin;
     private final String topic;
+    private final String kafkaCluster;
     private Uuid id;
 
     TopicIdentity(Admin admin, String topic) {
         this.topic = topic;
         this.admin = admin;
         id = Kafka.describe(admin, topic, Kafka.FIRST_CONTACT).topicId();
+        kafkaCluster = Kafka.clusterId(admin);
+    }
+
+    String name() {
+        return topic;
+    }
+
+    /** Two regions' Kafka clusters may each have a topic and a group of the same name. */
+    String kafkaCluster() {
+        return kafkaCluster;
+    }
+
+    /** As of the last {@link #hasChanged}. */
+    String id() {
+        return id.toString();
     }
 
     /** Whether the topic is another than at the last call. */

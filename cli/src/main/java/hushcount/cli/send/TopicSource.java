@@ -1,5 +1,7 @@
 package hushcount.cli.send;
 
+import hushcount.cli.api.Failure;
+import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
@@ -27,6 +29,7 @@ final class TopicSource implements Source {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
     private final Kafka kafka;
+    private final Api api;
     private final ConsumerGroup group;
     private final Mark mark;
     private final TopicOptions options;
@@ -40,6 +43,7 @@ final class TopicSource implements Source {
 
     TopicSource(
             Kafka kafka,
+            Api api,
             ConsumerGroup group,
             Mark mark,
             TopicOptions options,
@@ -47,6 +51,7 @@ final class TopicSource implements Source {
             Refusals refusals,
             boolean dryRun) {
         this.kafka = kafka;
+ this.api = api;
         this.group = group;
         this.mark = mark;
         this.options = options;
@@ -60,11 +65,16 @@ final class TopicSource implements Source {
         // Closing the consumer may commit, which needs the admin.
         Admin admin = kafka.admin();
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(group.name())) {
-            Reading reading = new Reading(consumer, destination);
-            if (dryRun) {
-                reading.rehearse();
-            } else {
-                reading.deliver(new TopicIdentity(admin, options.topic()));
+            // The first contact, which names a missing topic or login better than the admin would.
+            kafka.partitions(consumer, options.topic());
+            TopicIdentity identity = new TopicIdentity(admin, options.topic());
+            try (GroupBookmark bookmark = new GroupBookmark(api, group.name(), identity)) {
+                Reading reading = new Reading(consumer, bookmark, destination);
+                if (dryRun) {
+                    reading.rehearse();
+                } else {
+                    reading.deliver(identity);
+                }
             }
         } finally {
             admin.close(Duration.ZERO);
@@ -75,17 +85,20 @@ final class TopicSource implements Source {
     private final class Reading {
         private final Consumer<byte[], byte[]> consumer;
         private final Destination destination;
+        private final GroupBookmark bookmark;
         private final Positions positions;
         private Map<TopicPartition, Long> ends;
         private boolean areEndsOfOldTopic;
 
-        Reading(Consumer<byte[], byte[]> consumer, Destination destination) {
+        Reading(Consumer<byte[], byte[]> consumer, GroupBookmark bookmark, Destination destination) {
+            this.bookmark = bookmark;
             this.consumer = consumer;
             this.destination = destination;
             ends = presentEnds();
             positions = new Positions(
                     consumer,
                     partitions -> group.formerOffsets(kafka, partitions),
+                    bookmark,
                     mark,
                     dryRun || refusals.needsRecords());
         }
@@ -105,7 +118,7 @@ final class TopicSource implements Source {
         }
 
         void deliver(TopicIdentity identity) throws IOException {
-            Offsets offsets = new Offsets(consumer, mark, refusals, () -> {
+            Offsets offsets = new Offsets(consumer, bookmark, mark, refusals, () -> {
                 boolean changed = identity.hasChanged();
                 if (changed) {
                     areEndsOfOldTopic = true;
@@ -113,6 +126,8 @@ final class TopicSource implements Source {
                 }
                 return changed;
             });
+            // A group that an earlier release began, or whose offsets an operator has set, may commit nothing for a week.
+            bookmark.note(consumer.committed(ends.keySet()));
             consumer.subscribe(List.of(options.topic()), offsets);
             // The last commit may be the one that finds a new topic.
             do {
@@ -145,6 +160,18 @@ final class TopicSource implements Source {
             return isAt(ends, consumer) && (records.areOptionsInDoubt() || othersAreAt(ends, consumer));
         }
 
+        private void beginUnlessClusterIsAway(java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin) {
+            try {
+                begin.accept(positions.firstOffsets(options.topic()));
+            } catch (Failure e) {
+                if (!e.mayPass()) {
+                    throw e;
+                }
+                Progress.note("Waiting for the cluster: " + e.getMessage());
+                Deadline.sleep(OUTAGE_PAUSE);
+            }
+        }
+
         /** Passes on one poll, and tells whether that was the last. */
         private boolean step(
                 java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin,
@@ -160,7 +187,7 @@ final class TopicSource implements Source {
                     return atEnd.getAsBoolean();
                 } catch (NoOffsetForPartitionException _) {
                     if (!startsOver.getAsBoolean()) {
-                        begin.accept(positions.firstOffsets(options.topic()));
+                        beginUnlessClusterIsAway(begin);
                     }
                 } catch (OffsetOutOfRangeException e) {
                     // An old topic's offset says nothing of what a new one has lost.

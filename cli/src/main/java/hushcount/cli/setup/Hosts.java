@@ -40,7 +40,8 @@ public final class Hosts {
     public static NodeAddress parse(String id, String text, Collection<NodeAddress> others) {
         String[] addressAndZone = text.strip().split("@", 2);
         URI address = authority(addressAndZone[0], text);
-        String host = address.getHost().replaceAll("[\\[\\]]", "").toLowerCase(Locale.ROOT);
+        // A name with a final dot, as Kubernetes gives them, can be neither a certificate's nor a TLS server's.
+        String host = address.getHost().replaceAll("[\\[\\]]|\\.$", "").toLowerCase(Locale.ROOT);
         List<NodeAddress> neighbours =
                 others.stream().filter(other -> other.host().equals(host)).toList();
         int port = address.getPort() >= 0
@@ -79,6 +80,9 @@ public final class Hosts {
             }
         } catch (URISyntaxException e) {
             // Reported below.
+        }
+        if (address.contains("_")) {
+            throw Failure.misuse("'" + text + "': " + Connection.UNDERSCORE_IN_HOST);
         }
         throw Failure.misuse("'" + text + "' is not " + FORM + ", such as db1.example.com:7700@east or [fd00::1]");
     }

@@ -1,5 +1,9 @@
 package hushcount.cli.setup;
 
+import java.nio.channels.UnresolvedAddressException;
+import hushcount.server.identity.NodeConfig;
+import hushcount.formats.Json;
+import hushcount.env.Environment;
 import hushcount.cli.api.Failure;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
@@ -21,6 +25,9 @@ import picocli.CommandLine.Option;
 public final class NodeCommand implements Callable<Integer> {
     /** A node loses nothing by stopping abruptly, so a slow shutdown is cut short. */
     private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(5);
+
+    /** An idle node takes about 640 MiB. With less it would start, refuse every event, and ask for more nodes. */
+    private static final long LEAST_MEBIBYTES = 768;
 
     @Option(
             names = "--dir",
@@ -44,6 +51,7 @@ public final class NodeCommand implements Callable<Integer> {
             throw new Failure(dir + " is not a node's folder: it has no node.json. 'hushcount init' writes one for each"
                     + " machine, such as DIR/nodes/n1.");
         }
+        requireMemory(Environment.SYSTEM.memoryBytes());
         adoptJdkLogs();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         Thread.setDefaultUncaughtExceptionHandler(
@@ -53,6 +61,19 @@ public final class NodeCommand implements Callable<Integer> {
             Node node = Node.start(directory, bind);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
             throw new Failure(node.awaitFailure());
+        } catch (UnresolvedAddressException e) {
+            NodeConfig config = Json.read(Files.readAllBytes(directory.config()), NodeConfig.class);
+            throw new Failure(
+                    "cannot listen on %s, since that name does not resolve on this machine. Add it to DNS or /etc/hosts, or name an address with --bind, such as 0.0.0.0."
+                            .formatted(bind == null ? config.self().host() : bind));
+        }
+    }
+
+    static void requireMemory(long bytes) {
+        if (bytes >> 20 < LEAST_MEBIBYTES) {
+            throw new Failure(
+                    "this node has %d MiB of memory, and needs %d MiB before it holds any listener. Give it 4 GiB or more."
+                            .formatted(bytes >> 20, LEAST_MEBIBYTES));
         }
     }
 

@@ -1,5 +1,7 @@
 package hushcount.cli.setup;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Logger;
@@ -9,6 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
 class NodeCommandTest {
+    @Test
+    void tooLittleMemoryIsRefusedByItsSize() {
+        assertThatThrownBy(() -> NodeCommand.requireMemory(512L << 20)).hasMessageContainingAll("512 MiB", "4 GiB");
+        assertThatCode(() -> NodeCommand.requireMemory(1L << 30)).doesNotThrowAnyException();
+    }
+
     @Test
     void whatIsLoggedThroughTheJdkReachesTheNodesLog() {
         String name = NodeCommandTest.class.getName();

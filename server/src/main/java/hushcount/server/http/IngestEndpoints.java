@@ -1,5 +1,9 @@
 package hushcount.server.http;
 
+import tools.jackson.core.JacksonException;
+import java.util.Set;
+import hushcount.server.ingest.Bookmarks;
+import hushcount.formats.Json;
 import hushcount.client.EventBuffer;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
@@ -42,6 +46,8 @@ final class IngestEndpoints {
                         "/v1/ingest/cluster",
                         RequestClass.INGEST,
                         exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
+                Route.get(Bookmarks.HTTP_PATH, RequestClass.INGEST, this::readBookmarks),
+                Route.post(Bookmarks.HTTP_PATH, RequestClass.INGEST, this::saveBookmarks),
                 Route.get(
                         PlannedFields.HTTP_PATH,
                         RequestClass.INGEST,
@@ -56,8 +62,32 @@ final class IngestEndpoints {
                                         ingest.encodedRoute(exchange.accepts(RouteTable.WITH_CELLS)))));
     }
 
+    private void readBookmarks(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        String reader = query.option("reader");
+        query.requireNoMore();
+        if (reader == null) {
+            throw new Refusal(400, "Give the reader whose bookmarks you want.");
+        }
+        exchange.reply().json(ingest.bookmarks().of(reader));
+    }
+
+    private void saveBookmarks(Exchange exchange) throws IOException, InterruptedException {
+        byte[] body = exchange.body(1, HEAP_PER_BYTE).readAllBytes();
+        Bookmarks.Places places;
+        try {
+            places = Json.read(body, Bookmarks.Places.class);
+        } catch (JacksonException e) {
+            throw new Refusal(400, "The body is no list of bookmarks: " + Json.explain(e));
+        }
+        ingest.bookmarks().save(places);
+        exchange.reply().json(places);
+    }
+
     private void events(Exchange exchange) throws IOException, InterruptedException {
         EventReader.Format format = format(exchange);
+        // Log shippers take 207 for a failure, and would send refused events again and again.
+        int statusIfRefused = new Query(exchange, Set.of()).flag("refusals_ok") ? 200 : 207;
         LimitedBody body = exchange.body(MOST_MEBIBYTES, HEAP_PER_BYTE);
         EventBuffer events =
                 ingest.newBuffer(Math.clamp(exchange.request().getLength() / USUAL_EVENT_BYTES, 16, MOST_EVENTS));
@@ -96,6 +126,7 @@ final class IngestEndpoints {
         }
         Results.write(
                 ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil),
+statusIfRefused,
                 exchange.reply());
     }
 

@@ -25,11 +25,11 @@ final class Results {
 
     private Results() {}
 
-    static void write(Verdicts verdicts, Reply reply) throws IOException {
+    static void write(Verdicts verdicts, int statusIfRefused, Reply reply) throws IOException {
         boolean retry = verdicts.count(Verdict.RETRY) > 0;
         int acknowledged = verdicts.count(Verdict.COUNTED) + verdicts.count(Verdict.DUPLICATE);
         reply.start(
-                retry ? 503 : acknowledged < verdicts.size() ? 207 : 200,
+                retry ? 503 : acknowledged < verdicts.size() ? statusIfRefused : 200,
                 retry ? "application/problem+json" : "application/json");
         reply.write(("{" + (retry ? RETRY_PROBLEM : "") + "\"results\":[").getBytes(StandardCharsets.UTF_8));
         Map<Long, byte[]> spelled = new HashMap<>();

@@ -74,6 +74,7 @@ public final class IngestService implements AutoCloseable {
     private final RpcHandler ledger;
     private final CellDoor door;
     private final VerdictTotals totals;
+    private final Bookmarks bookmarks;
     private final Counter events;
 
     private @Nullable IngestEngine engine;
@@ -99,6 +100,7 @@ public final class IngestService implements AutoCloseable {
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
                 env, genesis, peers, directory.data().resolve("ingest"), directory.startMark(), views);
+        bookmarks = new Bookmarks(env, peers, () -> view().topology().roster(), directory.data().resolve("ingest/bookmarks"));
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
@@ -132,6 +134,10 @@ public final class IngestService implements AutoCloseable {
 
     public String clusterId() {
         return genesis.clusterId();
+    }
+
+    public Bookmarks bookmarks() {
+        return bookmarks;
     }
 
     public PlannedFields plannedFields() {

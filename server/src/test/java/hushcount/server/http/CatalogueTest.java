@@ -206,7 +206,7 @@ class CatalogueTest extends WithStagedNode {
             ''          | track,released\\na,3/6/2026          | line 2: "released" (3/6/2026) must be a date
             ''          | track,released\\na,2026-02-30        | must be a date
             ''          | track,title\\n                       | it has no records
-            ''          | {"track":"a","artist":["x","y"]}     | "artist"
+            ''          | {"track":"a","artist":{"x":"y"}}     | "artist"
             ?genre=g    | track\\na                            | Only these columns
             ?field=user | user\\na                             | one of the key's fields
             """)

@@ -85,6 +85,14 @@ class IngestTest extends WithStagedNode {
     }
 
     @Test
+    void aLogShipperCanAskFor200ThoughSomeEventsAreRefused() throws Exception {
+        StagedNode.Answer answer = node.post("ingest", "/v1/events?refusals_ok=true", NDJSON, event("1") + "\n{oops");
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(statuses(answer)).containsExactly("counted", "invalid");
+    }
+
+    @Test
     void aBodyWithoutATypeIsToldTheTypes() throws Exception {
         StagedNode.Answer answer =
                 node.send(node.request("ingest", "/v1/events").POST(BodyPublishers.ofString(event("1"))));

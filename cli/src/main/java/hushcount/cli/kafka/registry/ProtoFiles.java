@@ -1,5 +1,8 @@
 package hushcount.cli.kafka.registry;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.regex.Pattern;
+import java.util.Base64;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -28,17 +31,23 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Makes descriptors from the text of .proto files, which is the one form that every registry serves. Wire's own linker
+ * Makes descriptors from what a registry serves: the text of a .proto file, or Base64 of its descriptor. Wire's own linker
  * wants each file's path to match its package, and a registry's files have no paths.
  */
 final class ProtoFiles {
     private static final String IMPLIED = "__Implied";
 
+    /** The text of a file has spaces, and braces or a semicolon. */
+    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/=\\r\\n]+");
+
     private ProtoFiles() {}
 
     /** A type that none of the imports has is read as a message without fields. */
     static FileDescriptor parse(String name, String text, List<FileDescriptor> imports)
-            throws DescriptorValidationException {
+            throws DescriptorValidationException, InvalidProtocolBufferException {
+        if (BASE64.matcher(text).matches()) {
+            return decode(name, text, imports);
+        }
         ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
         Syntax syntax = Objects.requireNonNullElse(parsed.getSyntax(), Syntax.PROTO_2);
         FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder()
@@ -53,6 +62,18 @@ final class ProtoFiles {
                 describe((EnumElement) type, file.addEnumTypeBuilder());
             }
         }
+        return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new), true);
+    }
+
+    /** Python's and .NET's producers register this form, and Apicurio serves it back as it is. */
+    private static FileDescriptor decode(String name, String base64, List<FileDescriptor> imports)
+            throws DescriptorValidationException, InvalidProtocolBufferException {
+        FileDescriptorProto.Builder file = FileDescriptorProto.parseFrom(Base64.getMimeDecoder().decode(base64)).toBuilder()
+                .setName(name)
+                .clearDependency()
+                .clearPublicDependency()
+                .clearWeakDependency();
+        imports.forEach(each -> file.addDependency(each.getName()));
         return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new), true);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.cli.kafka.registry;
 
+import hushcount.cli.api.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.api.Deadline;
@@ -48,6 +49,9 @@ public final class SchemaRegistry {
         if (url.getHost() == null
                 || url.getUserInfo() != null
                 || !List.of("http", "https").contains(url.getScheme())) {
+            if (url.getHost() == null && String.valueOf(url.getAuthority()).contains("_")) {
+                throw Failure.misuse("--schema-registry: " + Connection.UNDERSCORE_IN_HOST);
+            }
             throw Failure.misuse("--schema-registry takes a URL such as https://registry:8081. A login goes into"
                     + " --kafka-config, as basic.auth.user.info=USER:PASSWORD.");
         }
@@ -105,7 +109,8 @@ public final class SchemaRegistry {
                 String subject = URLEncoder.encode(reference.required("subject").asString(), UTF_8);
                 String path = "/subjects/" + subject.replace("+", "%20") + "/versions/"
                         + reference.required("version").asString();
-                collect(referred, get(path).orElseThrow(() -> new IOException("the registry has no " + path)), schemas);
+                // A schema goes on needing a reference that was soft-deleted.
+                collect(referred, get(path + "?deleted=true").orElseThrow(() -> new IOException("the registry has no " + path)), schemas);
             }
         }
         schemas.putLast(name, schema.required("schema").asString());

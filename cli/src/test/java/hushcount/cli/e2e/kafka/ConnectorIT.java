@@ -8,7 +8,6 @@ import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -325,12 +324,12 @@ class ConnectorIT {
 
     /** Kafka drops the group's offsets some time after the topic. */
     @Test
-    @KnownBug(ids = "L103", shownBy = "the deleted records", byChance = true)
     void soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan() throws IOException {
         create("unwatched", 1);
         produce("unwatched", n -> play("a" + n, EVE, ""));
         send("unwatched", "--until-end").finish().ok();
         makeAgain("unwatched", 30);
+        Eventually.await("Kafka to drop the offsets", () -> committed("unwatched") == 0);
 
         Cli.Run next = send("unwatched", "--until-end --json --refused refused-unwatched")
                 .finish();
@@ -338,6 +337,32 @@ class ConnectorIT {
         assertThat(Json.MAPPER.readTree(next.out()).path("deleted").asInt(0))
                 .as("the deleted records")
                 .isEqualTo(30);
+    }
+
+    /** Deleting the group leaves what its expiry leaves. */
+    @Test
+    void whatIsDeletedUnreadAfterTheGroupsOffsetsHaveExpiredIsAGapButNotToANewGroup() {
+        create("idle", 1);
+        produce("idle", n -> play("a" + n, EVE, ""));
+        send("idle", "--until-end").finish().ok();
+        produce("idle", n -> play("b" + n, EVE, ""));
+        deleteBefore("idle", PLAYS + 30);
+        join(admin.deleteConsumerGroups(List.of("idle")).all());
+
+        send("idle", "--until-end").finish().failsWith("offsets 200 to 229");
+        assertThat(inDefaultGroup("idle", "").get("counted").asInt()).isEqualTo(PLAYS - 30);
+    }
+
+    @Test
+    void aGroupThatHadReadAllThatIsDeletedHasNoGapAndReadsTheRestAgain() {
+        create("reset", 1);
+        produce("reset", n -> play("a" + n, EVE, ""));
+        send("reset", "--until-end").finish().ok();
+        deleteBefore("reset", 30);
+        join(admin.deleteConsumerGroups(List.of("reset")).all());
+
+        assertThat(send("reset", "--until-end --json").finish().json().get("duplicate").asInt())
+                .isEqualTo(PLAYS - 30);
     }
 
     @Test

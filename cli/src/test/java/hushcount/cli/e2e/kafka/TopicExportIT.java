@@ -10,7 +10,6 @@ import hushcount.cli.e2e.Play;
 import hushcount.cli.e2e.Tally;
 import hushcount.cli.local.LocalCluster;
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -250,7 +249,6 @@ class TopicExportIT {
     }
 
     @Test
-    @KnownBug(ids = "R51", shownBy = "the minutes sent after a loss")
     void aLossIsNoticedInAPartitionWhoseMarkersHaveExpired() throws Exception {
         TopicPartition cut = new TopicPartition("expired", 1);
         admin.createTopics(List.of(new NewTopic("expired", 2, (short) 1))).all().get();
@@ -266,7 +264,6 @@ class TopicExportIT {
     }
 
     @Test
-    @KnownBug(ids = "R51", shownBy = "the minutes sent after a loss")
     void anEmptiedPartitionIsNoticedAfterAFormerVersionsMarkers() throws Exception {
         admin.createTopics(List.of(new NewTopic("former", 2, (short) 1))).all().get();
         Instant first = publish();
@@ -281,6 +278,20 @@ class TopicExportIT {
         records("former", 0, first);
 
         assertThatTheNextRunSendsNoMinute("former");
+        Instant next = first.plusSeconds(60);
+        assertThat(export("former", "usual", "--resume-at %s --to %<s".formatted(next)).finish().ok())
+                .as("the operator's word that the partition was added")
+                .contains(next.toString());
+    }
+
+    @Test
+    void aSoundPartitionWhoseMarkersHaveExpiredStopsNothing() throws Exception {
+        admin.createTopics(List.of(new NewTopic("aged", 2, (short) 1))).all().get();
+        exportForGood("aged", "--to " + publish());
+        admin.deleteRecords(Map.of(new TopicPartition("aged", 1), RecordsToDelete.beforeOffset(-1))).all().get();
+        Instant next = publish();
+
+        assertThat(export("aged", "usual", "--to " + next).finish().ok()).contains(next.toString());
     }
 
     private void assertThatTheNextRunSendsNoMinute(String topic) {

@@ -1,5 +1,9 @@
 package hushcount.cli.kafka.registry;
 
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -41,7 +45,7 @@ class RegistryRecordsTest {
     private static final ByteString FIRST_TYPE = hex("00");
     private static final ByteString NOT_UTF8 = hex("41ff");
 
-    private final List<Map<String, String>> schemas = new CopyOnWriteArrayList<>();
+    private final List<Map<String, ?>> schemas = new CopyOnWriteArrayList<>();
     private final Queue<Trouble> troubles = new ConcurrentLinkedQueue<>();
     private HttpServer server;
     private RegistryRecords records;
@@ -99,6 +103,43 @@ class RegistryRecordsTest {
 
         assertThat(read(schema, play, "track")).isEqualTo("t");
         assertThat(read(schema, play, "loose.tags.1")).isEqualTo("live");
+    }
+
+    @Test
+    void aProtobufSchemaMayBeBase64OfItsDescriptor() throws IOException {
+        FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder()
+                .setName("play.proto")
+                .setSyntax("proto3")
+                .addDependency("google/protobuf/timestamp.proto");
+        DescriptorProto.Builder type = file.addMessageTypeBuilder().setName("Play");
+        type.addFieldBuilder().setName("track").setNumber(1).setType(FieldDescriptorProto.Type.TYPE_STRING);
+        type.addFieldBuilder()
+                .setName("seen")
+                .setNumber(2)
+                .setType(FieldDescriptorProto.Type.TYPE_MESSAGE)
+                .setTypeName(".google.protobuf.Timestamp");
+        int schema = register("PROTOBUF", Base64.getEncoder().encodeToString(file.build().toByteArray()));
+        ByteString play = FIRST_TYPE.concat(field(1, "t")).concat(field(2, number(1, 60)));
+
+        assertThat(read(schema, play, "track")).isEqualTo("t");
+        assertThat(read(schema, play, "seen")).isEqualTo("1970-01-01T00:01:00Z");
+    }
+
+    @Test
+    void aReferenceThatWasSoftDeletedIsStillRead() throws IOException {
+        server.createContext("/subjects/place/versions/1", exchange -> {
+            boolean shown = "deleted=true".equals(exchange.getRequestURI().getQuery());
+            Map<String, ?> body = shown
+                    ? Map.of("schema", "syntax = \"proto3\"; message Place { string country = 1; }")
+                    : Map.of("error_code", 40402);
+            reply(exchange, shown ? 200 : 404, Json.write(body));
+        });
+        schemas.add(Map.of(
+                "schemaType", "PROTOBUF",
+                "schema", "syntax = \"proto3\"; import \"place.proto\"; message Play { Place place = 1; }",
+                "references", List.of(Map.of("name", "place.proto", "subject", "place", "version", 1))));
+
+        assertThat(read(0, FIRST_TYPE.concat(field(1, field(1, "NO"))), "place.country")).isEqualTo("NO");
     }
 
     @Test

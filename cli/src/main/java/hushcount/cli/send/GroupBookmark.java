@@ -1,0 +1,94 @@
+package hushcount.cli.send;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.formats.Json;
+import hushcount.server.ingest.Bookmarks;
+import hushcount.server.ingest.Bookmarks.Place;
+import hushcount.server.ingest.Bookmarks.Places;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * A copy of a group's committed offsets in the cluster's {@link Bookmarks}, which outlasts Kafka's own. It is saved in the
+ * background, so it may be some seconds behind after a kill. A gap is then reported too large, and never too small.
+ */
+final class GroupBookmark implements AutoCloseable {
+    private static final Duration PERIOD = Duration.ofSeconds(10);
+    private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
+    /** What a node of 3.0.0 answers, as it keeps no bookmarks. */
+    private static final int NOT_FOUND = 404;
+
+    private final Api api;
+    private final String reader;
+    private final TopicIdentity topic;
+    private final Map<Integer, Place> unsaved = new ConcurrentHashMap<>();
+    private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
+    private Deadline nextSave = Deadline.after(Duration.ZERO);
+
+    GroupBookmark(Api api, String group, TopicIdentity topic) {
+        this.api = api;
+        this.topic = topic;
+        reader = Mark.digest(List.of(topic.kafkaCluster(), topic.name(), group));
+    }
+
+    /** By partition, the first offset that the group has not read of the present topic. Nothing if the group is new. */
+    Optional<Map<Integer, Long>> read() {
+        Api.Response answer = api.read(Api.withQuery(Bookmarks.HTTP_PATH, Map.of("reader", reader)));
+        List<Place> places = answer.status() == NOT_FOUND
+                ? List.of()
+                : Json.MAPPER.treeToValue(answer.require(), Places.class).places();
+        Map<Integer, Long> offsets = new HashMap<>();
+        places.stream()
+                .filter(place -> place.log().equals(topic.id()))
+                .forEach(place -> offsets.put(place.partition(), place.offset()));
+        return places.isEmpty() ? Optional.empty() : Optional.of(offsets);
+    }
+
+    void note(Map<TopicPartition, OffsetAndMetadata> committed) {
+        committed.forEach((partition, offset) -> {
+            if (offset != null) {
+                unsaved.put(partition.partition(), new Place(reader, partition.partition(), topic.id(), offset.offset()));
+            }
+        });
+        saveIfDue();
+    }
+
+    void saveIfDue() {
+        if (!unsaved.isEmpty() && saving.isDone() && nextSave.passed()) {
+            nextSave = Deadline.after(PERIOD);
+            saving = CompletableFuture.runAsync(this::save, Thread::startVirtualThread);
+        }
+    }
+
+    private void save() {
+        List<Place> places = List.copyOf(unsaved.values());
+        try {
+            if (!places.isEmpty()) {
+                Api.Response answer = api.query(Bookmarks.HTTP_PATH, new Places(places));
+                if (answer.status() != NOT_FOUND) {
+                    answer.require();
+                    places.forEach(place -> unsaved.remove(place.partition(), place));
+                }
+            }
+        } catch (Failure e) {
+            Progress.note("The cluster has no copy of the newest offsets yet: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        saving.thenRunAsync(this::save, Thread::startVirtualThread)
+                .completeOnTimeout(null, CLOSE_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+}

@@ -1,0 +1,117 @@
+package hushcount.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.env.Environment;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.ingest.Bookmarks.Place;
+import hushcount.server.ingest.Bookmarks.Places;
+import hushcount.server.peer.Peers;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Five nodes, of which three run the controller. */
+class BookmarksTest {
+    private static final List<String> NODES = List.of("n1", "n2", "n3", "n4", "n5");
+    private static final Place FIRST = new Place("group", 0, "topic", 3);
+    private static final Place SECOND = new Place("group", 1, "topic", 7);
+
+    private final Map<String, RpcHandler> handlers = new HashMap<>();
+    private final Map<String, Bookmarks> nodes = new HashMap<>();
+    private List<String> controller = List.of("n1", "n2", "n3");
+    private Set<String> down = Set.of();
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void start() {
+        List<NodeAddress> addresses =
+                NODES.stream().map(id -> new NodeAddress(id, id, 7700, "")).toList();
+        for (String id : NODES) {
+            nodes.put(
+                    id,
+                    new Bookmarks(
+                            Environment.SYSTEM,
+                            new Network(id),
+                            () -> new Roster(1, addresses, Placement.on(controller)),
+                            folder.resolve(id)));
+        }
+    }
+
+    @Test
+    void eachMembersPlacesAreReadWhicheverNodeIsDownAndAfterARestart() {
+        down = Set.of("n1");
+        nodes.get("n4").save(new Places(List.of(FIRST, new Place("other", 0, "topic", 9))));
+        down = Set.of("n2");
+        nodes.get("n5").save(new Places(List.of(SECOND)));
+        start();
+        down = Set.of("n3");
+
+        assertThat(nodes.get("n1").of("group").places()).containsExactlyInAnyOrder(FIRST, SECOND);
+    }
+
+    @Test
+    void aMinorityNeitherSavesNorCallsAGroupNew() {
+        down = Set.of("n1", "n2");
+
+        assertThatThrownBy(() -> nodes.get("n3").save(new Places(List.of(FIRST)))).hasMessageContaining("Too few");
+        assertThatThrownBy(() -> nodes.get("n3").of("group")).hasMessageContaining("Too few");
+    }
+
+    @Test
+    void theyOutlastAMoveOfTheControllerAndADamagedCopy() throws IOException {
+        nodes.get("n1").save(new Places(List.of(FIRST)));
+        controller = List.of("n3", "n4", "n5");
+        Files.writeString(folder.resolve("n3"), "rot");
+
+        assertThat(nodes.get("n5").of("group").places()).containsExactly(FIRST);
+    }
+
+    @Test
+    void theLaterPlaceWinsThoughItIsFurtherBack() {
+        BookmarkFile.Entry rewound = new BookmarkFile.Entry(new Place("group", 0, "topic", 1), 20);
+
+        assertThat(BookmarkFile.newestOfEach(List.of(new BookmarkFile.Entry(FIRST, 10), rewound)))
+                .containsExactly(rewound);
+    }
+
+    private final class Network implements Peers {
+        private final String self;
+
+        Network(String self) {
+            this.self = self;
+        }
+
+        @Override
+        public String self() {
+            return self;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            return down.contains(node)
+                    ? CompletableFuture.failedFuture(new IOException("down"))
+                    : handlers.get(node + "/" + method).handle(request);
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            handlers.put(self + "/" + method, handler);
+        }
+    }
+}
