@@ -1,6 +1,7 @@
 import { token } from "./session.js";
 
 const PATIENCE_MILLIS = 10_000;
+const MOST_TRIES = 10;
 const MOST_REMEMBERED = 40;
 
 export const NO_ANSWER = "This node does not answer.";
@@ -28,18 +29,28 @@ export function urlOf(path, options = {}, fields = new Map()) {
   return `v1/${path}?${new URLSearchParams([...named, ...fields])}`;
 }
 
+/** No request starts before this time, which a node's 429 sets. */
+let quietUntil = 0;
+
 /**
+ * Waits out a 429 as its Retry-After asks, and asks again.
  * @param {string} url
- * @param {RequestInit} init
+ * @param {RequestInit} [init]
  */
-export async function request(url, init = { signal: AbortSignal.timeout(PATIENCE_MILLIS) }) {
+export async function request(url, init) {
   const headers = { Authorization: `Bearer ${encodeURI(token() ?? "")}`, "Content-Type": "application/json" };
-  const response = await fetch(url, { ...init, headers }).catch(() => {
-    throw new Problem(0, NO_ANSWER);
-  });
-  if (response.ok) return response;
-  const problem = await response.json().catch(() => ({}));
-  throw new Problem(response.status, problem.detail ?? `The request failed with status ${response.status}.`);
+  for (let tries = 1; ; tries++) {
+    if (performance.now() < quietUntil) await new Promise((wake) => setTimeout(wake, quietUntil - performance.now()));
+    const response = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MILLIS), ...init, headers }).catch(() => {
+      throw new Problem(0, NO_ANSWER);
+    });
+    if (response.ok) return response;
+    const problem = await response.json().catch(() => ({}));
+    if (response.status === 429)
+      quietUntil = performance.now() + 1000 * (Number(response.headers.get("Retry-After")) || 1);
+    if (response.status !== 429 || tries === MOST_TRIES)
+      throw new Problem(response.status, problem.detail ?? `The request failed with status ${response.status}.`);
+  }
 }
 
 /** @param {string} url */
@@ -58,9 +69,7 @@ export const forgetAnswers = () => remembered.clear();
 export function read(url, body) {
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const id = url + (post?.body ?? "");
-  const answer =
-    remembered.get(id) ??
-    request(url, { ...post, signal: AbortSignal.timeout(PATIENCE_MILLIS) }).then((response) => response.json());
+  const answer = remembered.get(id) ?? request(url, post).then((response) => response.json());
   remembered.delete(id);
   remembered.set(id, answer);
   answer.catch(() => remembered.delete(id));

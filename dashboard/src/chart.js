@@ -70,7 +70,7 @@ function createPlot() {
         line({ stroke: ink("ink-count"), width: 1.75 }),
       ],
       bands: [{ series: [4, 5], fill: () => (bars ? "transparent" : ink("ink-band")()) }],
-      hooks: { setCursor: [showReadout], draw: [drawWhiskers, outlineUnfinished] },
+      hooks: { setCursor: [showReadout], draw: [drawWhiskers, outlineUnfinished, markGaps] },
     },
     columnsOf(points, bars),
     frame,
@@ -88,7 +88,8 @@ function drawWhiskers(chart) {
   chart.ctx.save();
   chart.ctx.fillStyle = ink("ink-count")();
   points.forEach(({ today }, minute) => {
-    if (!today || !isMidHour(minute)) return;
+    // Around an empty hour, a whisker would look like a spike. Its grey bar says enough.
+    if (!today || !standsClear(today) || !isMidHour(minute)) return;
     const top = chart.valToPos(Math.min(today.high, chart.scales.y?.max ?? 0), "y", true);
     const left = Math.round(chart.valToPos(minute, "x", true) - width / 2);
     chart.ctx.fillRect(left, top, width, chart.valToPos(today.low, "y", true) - top);
@@ -109,13 +110,37 @@ function outlineUnfinished(chart) {
   points.forEach(({ today, unfinished }, minute) => {
     if (!today || !unfinished || !isMidHour(minute)) return;
     const left = chart.valToPos(minute - BAR_REACH_MINUTES, "x", true);
-    const top = chart.valToPos(today.value, "y", true);
+    const top = chart.valToPos(Math.max(0, today.value), "y", true);
     ctx.strokeRect(
       left,
       top,
       chart.valToPos(minute + BAR_REACH_MINUTES, "x", true) - left,
       chart.valToPos(0, "y", true) - top,
     );
+  });
+  ctx.restore();
+}
+
+/**
+ * Whether an hour had events, but has no estimate to draw beside the others'.
+ * @param {Point} point
+ */
+const isGap = ({ today, count }) => bars && !today && count !== undefined && standsClear(count);
+
+/**
+ * A gap is shaded from top to bottom, so that it passes neither for a bar nor for an empty hour.
+ * @param {uPlot} chart
+ */
+function markGaps(chart) {
+  const { ctx, bbox } = chart;
+  ctx.save();
+  ctx.fillStyle = ink("ink-gap")();
+  points.forEach((point, minute) => {
+    if (!isGap(point) || !isMidHour(minute)) return;
+    const left = chart.valToPos(minute - BAR_REACH_MINUTES, "x", true);
+    const width = chart.valToPos(minute + BAR_REACH_MINUTES, "x", true) - left;
+    for (let top = bbox.top; top < bbox.top + bbox.height; top += 6 * devicePixelRatio)
+      ctx.fillRect(left, top, width, devicePixelRatio);
   });
   ctx.restore();
 }
@@ -127,8 +152,8 @@ function leastHeight() {
 
 /** @returns {[number, number]} the whole hours that have data, or the whole day if none has */
 function minuteRange() {
-  const first = points.findIndex((point) => point.today ?? point.yesterday);
-  const last = points.findLastIndex((point) => point.today ?? point.yesterday);
+  const first = points.findIndex((point) => point.count ?? point.yesterday);
+  const last = points.findLastIndex((point) => point.count ?? point.yesterday);
   return first < 0 ? [0, DAY] : [first - (first % HOUR), last - (last % HOUR) + HOUR];
 }
 
@@ -141,7 +166,7 @@ function moveCursor(chart, event) {
   if (step === undefined) return;
   event.preventDefault();
   const [first, end] = minuteRange();
-  const from = chart.cursor.idx ?? points.findLastIndex((point) => point.today) - (Math.abs(step) < DAY ? step : 0);
+  const from = chart.cursor.idx ?? points.findLastIndex((point) => point.count) - (Math.abs(step) < DAY ? step : 0);
   chart.setCursor({ left: chart.valToPos(Math.max(first, Math.min(end - 1, from + step)), "x"), top: 0 });
 }
 
@@ -169,21 +194,21 @@ function showReadout({ cursor, over }) {
 
 /**
  * @param {Point[]} dayPoints one for each minute of the day
- * @param {boolean} hourly
+ * @param {{hourly: boolean, estimated: boolean}} kind `estimated` if the bars are of estimates
  */
-export function showChart(dayPoints, hourly) {
+export function showChart(dayPoints, { hourly, estimated }) {
   points = dayPoints;
   bars = hourly;
   byId("legend").classList.toggle("bars", hourly);
-  const estimated = points.some((point) => point.estimate);
-  say("legend-bar", estimated ? "Estimate before caps" : "Published count");
+  say("legend-bar", estimated ? "Estimate before caps" : "Published count, after caps");
   say(
     "legend-grey",
-    hourly && points.some((point) => point.estimate?.saturated)
-      ? `Saturated${points.some((point) => point.estimate?.withheld) ? " (drawn after caps)" : ""}, or cannot be told from zero`
+    estimated && points.some(({ today, estimate }) => today && estimate?.saturated)
+      ? "Saturated, or cannot be told from zero"
       : "Cannot be told from zero",
   );
-  byId("legend-estimate").hidden = hourly || !estimated;
+  byId("legend-estimate").hidden = hourly || points.every((point) => !point.estimate);
+  byId("legend-gap").hidden = !points.some(isGap);
   byId("legend-unfinished").hidden = points.every((point) => !point.unfinished);
   byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);
   const estimatedBefore = points.some(({ yesterday }) => yesterday && "saturated" in yesterday);

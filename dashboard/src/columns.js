@@ -30,11 +30,13 @@ export function columnsOf(points, hourly) {
   const inBar = (minute) => Math.abs((minute % HOUR) - HOUR / 2) <= BAR_REACH_MINUTES;
   /** @param {boolean} clear */
   const bars = (clear) =>
-    points.map(({ today, estimate, unfinished }, minute) =>
-      today && !unfinished && inBar(minute) && (standsClear(today) && !estimate?.saturated) === clear
-        ? today.value
+    points.map(({ today, unfinished }, minute) =>
+      today && !unfinished && inBar(minute) && (standsClear(today) && today.high < Infinity) === clear
+        ? Math.max(0, today.value)
         : null,
     );
+  /** @param {Point} point */
+  const whiskered = ({ today }) => (today && standsClear(today) ? today : undefined);
   /** @param {Pick} pick */
   const middles = (pick) => through(pick, isMidHour);
   return hourly
@@ -43,8 +45,8 @@ export function columnsOf(points, hourly) {
         bars(false),
         bars(true),
         middles(({ yesterday }) => yesterday?.value),
-        middles(({ today }) => (today?.high === Infinity ? today.value : today?.high)),
-        middles(({ today }) => today?.low),
+        middles((point) => (point.today?.high === Infinity ? point.today.value : whiskered(point)?.high)),
+        middles((point) => whiskered(point)?.low),
         points.map(() => null),
         points.map(() => null),
       ]

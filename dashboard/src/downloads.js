@@ -1,10 +1,10 @@
-import { NO_ANSWER, request, urlOf } from "./api.js";
+import { NO_ANSWER, readRows, request, urlOf } from "./api.js";
 import { isHourly, seriesUrl } from "./detail.js";
 import { byId, el, keep } from "./dom.js";
-import { idOfView, isWhole } from "./keys.js";
-import { nameOfRanking, rankingUrl } from "./ranking.js";
+import { idOfView, isWhole, keyOf } from "./keys.js";
+import { isCompared, nameOfRanking, rankingUrl } from "./ranking.js";
 import { narrowing } from "./scene.js";
-import { formatMinute } from "./time.js";
+import { DAY, formatMinute } from "./time.js";
 
 const FORMATS = ["CSV", "Parquet", "NDJSON"].map((label) => ({ id: label.toLowerCase(), label }));
 const MOST_RANKED = 10_000;
@@ -17,6 +17,7 @@ export function watchDownloads() {
   addEventListener("click", (event) => {
     if (!event.composedPath().includes(menu)) menu.open = false;
   });
+  addEventListener("hashchange", () => (byId("download-problem").textContent = ""));
   menu.onkeydown = (event) => {
     if (event.key === "Escape") {
       menu.open = false;
@@ -37,6 +38,17 @@ export function showDownloads(scene, charted) {
     "ranking",
     fileName([nameOfRanking(scene), ...(scene.group ? ["by", scene.group] : []), ...selection], time),
     (format) => rankingUrl(scene, MOST_RANKED, { format }),
+  );
+  offer(
+    "changes",
+    fileName(["against-the-day-before", ...selection], time),
+    isCompared(scene) ? (format) => urlOf("movers", { format }) : undefined,
+    async () => ({
+      minute: time,
+      since: `${(minute % DAY) + 1}m`,
+      against: "1d",
+      keys: (await readRows(rankingUrl(scene, MOST_RANKED))).map((row) => Object.fromEntries(keyOf(row, view))),
+    }),
   );
   offer(
     "series",
@@ -69,18 +81,19 @@ function fileName(parts, time) {
 }
 
 /**
- * @param {"ranking" | "series" | "release"} what
+ * @param {"ranking" | "changes" | "series" | "release"} what
  * @param {string} name
  * @param {((format: string) => string) | undefined} urlFor
+ * @param {() => Promise<object>} [bodyOf] for a question that is posted
  */
-function offer(what, name, urlFor) {
+function offer(what, name, urlFor, bodyOf) {
   keep(
     byId(`download-${what}`),
     FORMATS,
     ({ label }) => el("button", { ariaLabel: `${what} as ${label}` }, label),
     (button, { id }) => {
       button.disabled = !urlFor;
-      button.onclick = () => urlFor && save(button, urlFor(id), `${name}.${id}`);
+      button.onclick = () => urlFor && save(button, urlFor(id), `${name}.${id}`, bodyOf);
     },
   );
 }
@@ -88,8 +101,9 @@ function offer(what, name, urlFor) {
 /**
  * A file may take any time, as long as its bytes keep coming.
  * @param {string} url
+ * @param {object} [question]
  */
-async function fetchWhole(url) {
+async function fetchWhole(url, question) {
   const silence = new AbortController();
   let timer = 0;
   const waitAfresh = () => {
@@ -98,7 +112,10 @@ async function fetchWhole(url) {
   };
   waitAfresh();
   try {
-    const { body, headers } = await request(url, { signal: silence.signal });
+    const { body, headers } = await request(url, {
+      signal: silence.signal,
+      ...(question && { method: "POST", body: JSON.stringify(question) }),
+    });
     const watched = new TransformStream({
       transform(bytes, onward) {
         waitAfresh();
@@ -118,13 +135,14 @@ async function fetchWhole(url) {
  * @param {HTMLButtonElement} button
  * @param {string} url
  * @param {string} name
+ * @param {() => Promise<object>} [bodyOf]
  */
-async function save(button, url, name) {
+async function save(button, url, name, bodyOf) {
   if (button.ariaBusy) return;
   button.ariaBusy = "true";
   byId("download-problem").textContent = "";
   try {
-    const href = URL.createObjectURL(await fetchWhole(url));
+    const href = URL.createObjectURL(await fetchWhole(url, await bodyOf?.()));
     el("a", { href, download: name }).click();
     setTimeout(() => URL.revokeObjectURL(href), SAVING_MILLIS);
   } catch (error) {

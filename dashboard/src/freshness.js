@@ -63,6 +63,7 @@ function explainDelay(shown) {
  */
 function standingAfter({ status, message }) {
   if (status === 404) return { state: "waiting", label: "Waiting", message };
+  if (status === 429) return { state: "delayed", label: "Slowed", message };
   if (status === 503) return delayed("Releases are delayed: this node cannot confirm the newest one.");
   return { ...delayed(`${message} Any other node serves this page too.`), state: "offline", label: "No connection" };
 }

@@ -1,10 +1,9 @@
 // A key's first field is its subject, such as the track. The others, such as the region, qualify it.
 import { el } from "./dom.js";
+import { isPlaceField, nameOfValue } from "./places.js";
 
 const COLUMNS =
   /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed)$/;
-const PLACES = ["region", "country"];
-const countries = new Intl.DisplayNames("en", { type: "region" });
 
 /** @param {Privacy} privacy */
 export const viewsOf = (privacy) => [privacy, ...privacy.rollups];
@@ -49,30 +48,7 @@ export function nameOfView(view, privacy) {
   const [subject, ...others] = view.key;
   if (subject !== subjectOf(privacy)) return `Each ${view.key.join(" and ")}`;
   if (others.length > 0) return `By ${others.join(" and ")}`;
-  return privacy.key.slice(1).some((field) => PLACES.includes(field)) ? "Worldwide" : `Each ${subject}`;
-}
-
-/**
- * Spells out a country's code. Any other value stays as it was sent.
- * @param {string} field
- * @param {string} value
- */
-export function nameOfValue(field, value) {
-  const isCode = PLACES.includes(field) && /^[A-Z]{2}$/.test(value);
-  // An alias such as UK would get the name of GB, which is another key.
-  return isCode && new Intl.Locale(`und-${value}`).region === value ? (countries.of(value) ?? value) : value;
-}
-
-/**
- * The code that {@link nameOfValue} spells out as this text in lower case.
- * @param {string} field
- * @param {string} text
- */
-export function codeOfPlace(field, text) {
-  const letters = [..."ABCDEFGHIJKLMNOPQRSTUVWXYZ"];
-  return letters
-    .flatMap((first) => letters.map((second) => first + second))
-    .find((code) => nameOfValue(field, code) !== code && nameOfValue(field, code).toLowerCase() === text);
+  return privacy.key.slice(1).some(isPlaceField) ? "Worldwide" : `Each ${subject}`;
 }
 
 /**

@@ -1,11 +1,26 @@
 // The form that reads any key by name.
 import { linkTo } from "./address.js";
-import { detailOf } from "./catalogue.js";
+import { detailOf, detailsOf } from "./catalogue.js";
+import { revealDetail } from "./detail.js";
 import { aim, byId, el, fill, keep } from "./dom.js";
-import { idOfKey, nameOfValue, subjectOf, valueOf } from "./keys.js";
-import { keyMeant, valuesIn } from "./spelling.js";
+import { idOfKey, subjectOf, valueOf } from "./keys.js";
+import { nameOfValue } from "./places.js";
+import { keysMeant, valuesIn } from "./spelling.js";
+
+const MOST_CHOICES = 20;
 
 let newestLookUp = 0;
+/** The address that the note under the form is about. */
+let noteAddress = "";
+
+export function watchLookUp() {
+  addEventListener("hashchange", () => {
+    if (location.hash === noteAddress) return;
+    // A look-up that is still under way must not take the page away from what was chosen since.
+    newestLookUp++;
+    fill(byId("look-up-note"));
+  });
+}
 
 const inputs = () => [...byId("look-up-fields").querySelectorAll("input")];
 
@@ -14,24 +29,51 @@ const inputs = () => [...byId("look-up-fields").querySelectorAll("input")];
  * @param {Row[]} largestRows
  */
 async function lookUp(scene, largestRows) {
-  const number = ++newestLookUp;
   const typed = new Map(inputs().map((input) => [input.name, input.value]));
   const asTyped = aim(el("a", {}, "Look it up as typed"), () => linkTo({}, typed));
+  asTyped.addEventListener("click", revealDetail);
   const note = byId("look-up-note");
   fill(note);
+  const number = ++newestLookUp;
+  noteAddress = location.hash;
   try {
-    const key = await keyMeant(scene, largestRows, typed);
+    const { candidates, certain, unknown } = await keysMeant(scene, largestRows, typed);
     if (number !== newestLookUp) return;
-    if (!key) {
-      const subject = subjectOf(scene.view);
-      return fill(note, `No listed ${subject} has that name, and the catalogue has none spelt exactly so. `, asTyped);
-    }
+    const key = candidates[0]?.key;
+    if (!key) return fill(note, explainUnknown(scene, String(unknown), typed), asTyped);
+    if (!certain) return fill(note, `Which ${subjectOf(scene.view)} do you mean?`, choicesOf(scene, candidates));
     if (idOfKey(key) !== idOfKey(typed)) fill(note, "That was taken for another spelling. ", asTyped);
-    location.assign(linkTo({}, key));
-    byId("detail").scrollIntoView({ block: "nearest" });
+    noteAddress = linkTo({}, key);
+    location.assign(noteAddress);
+    revealDetail();
   } catch (error) {
     if (number === newestLookUp) fill(note, `Nothing was looked up. ${/** @type {Error} */ (error).message}`);
   }
+}
+
+/** @type {(scene: Scene, field: string, typed: Key) => string} */
+const explainUnknown = ({ view }, field, typed) =>
+  field === subjectOf(view)
+    ? `No listed ${field} has that name, and the catalogue has none spelt exactly so. `
+    : `No such ${field}: no listed key has “${typed.get(field)}”. `;
+
+/**
+ * @param {Scene} scene
+ * @param {import("./spelling.js").Candidate[]} candidates
+ */
+function choicesOf(scene, candidates) {
+  const more = candidates.length - MOST_CHOICES;
+  return el(
+    "ul",
+    {},
+    ...candidates.slice(0, MOST_CHOICES).map(({ key, row }) => {
+      const names = detailsOf(scene, row, ["title", "artist", "album", "released"]);
+      const link = aim(el("a", {}, ...names, el("bdi", {}, key.get(subjectOf(scene.view)))), () => linkTo({}, key));
+      link.addEventListener("click", revealDetail);
+      return el("li", {}, link);
+    }),
+    more > 0 && el("li", {}, `And ${more} more. Add the artist to narrow them down.`),
+  );
 }
 
 /**

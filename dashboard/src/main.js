@@ -4,11 +4,11 @@ import { loadBreakdowns, showBreakdowns } from "./breakdowns.js";
 import { loadSpent, showBudget } from "./budget.js";
 import { checkCatalogue } from "./catalogue.js";
 import { repaintChart } from "./chart.js";
-import { loadDetail, showDetail } from "./detail.js";
+import { loadDetail, revealDetail, showDetail } from "./detail.js";
 import { aim, byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
-import { showLookUp } from "./lookup.js";
+import { showLookUp, watchLookUp } from "./lookup.js";
 import { keyToChart, loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
 import { refuseToken, token, watchSession } from "./session.js";
@@ -43,7 +43,7 @@ async function answer(question, isWanted) {
   showToolbar(scene, largestRows);
   showLookUp(scene, largestRows);
   showRanking(scene, entries, charted);
-  showDetail(scene, detail);
+  showDetail(scene, detail, largestRows);
   showBreakdowns(scene, breakdowns ?? [], charted);
   showDownloads(scene, charted);
   showBudget(scene, spent);
@@ -114,9 +114,9 @@ watchTheme(repaintChart);
 watchSession();
 watchToolbar();
 watchDownloads();
+watchLookUp();
 addEventListener("hashchange", refresh);
-// Where the chart is below the ranking, a chosen row would otherwise seem to do nothing.
-byId("ranking").onclick = () => byId("figures").scrollIntoView({ block: "nearest" });
+byId("ranking").onclick = revealDetail;
 refresh();
 for (;;) {
   if (token() && !document.hidden) await poll();

@@ -2,13 +2,15 @@ import { choice, linkTo } from "./address.js";
 import { ifAbsent, readRows, urlOf } from "./api.js";
 import { detailOf, detailsOf, narrowedTo, showGroups } from "./catalogue.js";
 import { compareDays, sameTimeYesterday } from "./comparison.js";
-import { bar, byId, el, say, showLinks } from "./dom.js";
+import { aim, bar, byId, el, fill, keep, say, showLinks } from "./dom.js";
 import { estimateOf, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
 import { idOfKey, isWhole, keyOf, labelsOf, whatIsCounted } from "./keys.js";
 import { listing, narrowing } from "./scene.js";
-import { formatLength } from "./time.js";
+import { DAY, formatDay, formatLength, HOUR } from "./time.js";
 
 const ROWS = 12;
+/** For so long after midnight, the page says that counts started again. */
+const YOUNG_DAY_MINUTES = 6 * HOUR;
 
 const list = choice("list", "lists", [
   { value: "", label: "Top" },
@@ -27,6 +29,12 @@ const period = choice("over", "windows", [
 
 /** @param {Scene} scene */
 const isRising = (scene) => Boolean(list.current(scene).value);
+
+/**
+ * Whether the ranking's rows are set against the day before.
+ * @param {Scene} scene
+ */
+export const isCompared = (scene) => scene.hasDayBefore && !scene.group && !isRising(scene);
 
 /** @param {Scene} scene */
 export const nameOfRanking = (scene) => (isRising(scene) ? `rising-${period.current(scene).since}` : "top");
@@ -57,10 +65,9 @@ export async function loadRanking(scene) {
   const rising = isRising(scene);
   const rows = await readRows(rankingUrl(scene, ROWS));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
-  const dayBefore =
-    rising || group || !scene.hasDayBefore
-      ? undefined
-      : await readRows(urlOf("counts"), { ...sameTimeYesterday(minute), keys }).catch(ifAbsent);
+  const dayBefore = isCompared(scene)
+    ? await readRows(urlOf("counts"), { ...sameTimeYesterday(minute), keys }).catch(ifAbsent)
+    : undefined;
   return rows.map((row, place) => ({
     key: group ? new Map([[group, String(row[group] ?? "")]]) : keyOf(row, view),
     row,
@@ -120,8 +127,31 @@ export function showRanking(scene, entries, charted) {
       content: [...describe(scene, entry, rising), bar((entry.figure?.value ?? 0) / largest)],
     })),
   );
+  showNewDay(scene, entries);
   say("no-rows", entries.length > 0 ? "" : explainEmpty(scene));
   byId("look-up-search").hidden = entries.length > 0 || !scene.search;
+}
+
+/**
+ * Yesterday's hits are gone from the ranking at midnight, and take a while to come back.
+ * @param {Scene} scene
+ * @param {Entry[]} entries
+ */
+function showNewDay({ minute, hasDayBefore }, entries) {
+  const age = (minute % DAY) + 1;
+  const shown = hasDayBefore && age < DAY && (age <= YOUNG_DAY_MINUTES || entries.length === 0);
+  keep(
+    byId("new-day"),
+    shown ? [{ id: "note" }] : [],
+    () => el("span", {}, el("span", {}), el("a", {}, "See the day before")),
+    (note) => {
+      fill(
+        /** @type {Element} */ (note.firstChild),
+        `Counts started again at midnight UTC, ${formatLength(age)} ago. `,
+      );
+      aim(/** @type {HTMLAnchorElement} */ (note.lastChild), () => linkTo({ day: formatDay(minute - DAY) }));
+    },
+  );
 }
 
 /**

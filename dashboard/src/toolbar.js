@@ -2,7 +2,8 @@ import { CHOSEN, FILTER, linkTo, setting } from "./address.js";
 import { readRows, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
 import { byId, el, fill, inputById, keep, showLinks } from "./dom.js";
-import { idOfView, nameOfValue, nameOfView, subjectOf, valueOf, viewsOf } from "./keys.js";
+import { idOfView, nameOfView, subjectOf, valueOf, viewsOf } from "./keys.js";
+import { nameOfValue } from "./places.js";
 import { listing } from "./scene.js";
 import { formatDay } from "./time.js";
 

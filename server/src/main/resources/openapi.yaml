@@ -117,6 +117,7 @@ paths:
       summary: One row, for any key at all (role analyst)
       parameters:
         - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
@@ -144,6 +145,7 @@ paths:
               properties:
                 minute: {type: string, default: latest}
                 since: {$ref: "#/components/schemas/Since"}
+                zone: {$ref: "#/components/schemas/Zone"}
                 group_by: {$ref: "#/components/schemas/GroupBy"}
                 keys: {$ref: "#/components/schemas/Keys"}
             example: {minute: latest, since: "2026-03-06T04:00:00Z", group_by: [album], keys: [{track: hit, region: US, album: First}]}
@@ -157,6 +159,7 @@ paths:
         - $ref: "#/components/parameters/day"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/zone"
         - {name: step, in: query, description: "Minutes, hours or days.", schema: {type: string, default: 1m}, example: 15m}
         - {name: per, in: query, description: "In place of step: a row for each such period, with its change. It divides a day, or is whole days, weeks or months: 1h, 7d, 1w, 1mo.", schema: {type: string}}
         - $ref: "#/components/parameters/fields"
@@ -182,6 +185,7 @@ paths:
                 to: {type: string}
                 step: {type: string}
                 per: {type: string}
+                zone: {$ref: "#/components/schemas/Zone"}
                 group_by: {$ref: "#/components/schemas/GroupBy"}
                 keys: {$ref: "#/components/schemas/Keys"}
             example: {from: "2026-03-05", per: 1d, keys: [{track: hit, region: US}]}
@@ -205,6 +209,7 @@ paths:
                 minute: {type: string, default: latest}
                 since: {$ref: "#/components/schemas/Since"}
                 against: {description: "How much earlier the other period ends, or its last minute. By default it ends where this one starts.", type: string}
+                zone: {$ref: "#/components/schemas/Zone"}
                 group_by: {$ref: "#/components/schemas/GroupBy"}
                 keys: {$ref: "#/components/schemas/Keys"}
             example: {since: 1h, keys: [{track: hit, region: US}]}
@@ -228,6 +233,7 @@ paths:
       summary: The largest listed keys (role analyst)
       parameters:
         - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/n"
         - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/key"
@@ -243,6 +249,7 @@ paths:
       summary: The listed keys that rose most since an earlier minute (role analyst)
       parameters:
         - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/zone"
         - {name: since, in: query, required: true, schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}
         - $ref: "#/components/parameters/n"
         - $ref: "#/components/parameters/group_by"
@@ -351,7 +358,7 @@ paths:
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with its rate in reads a second.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}
@@ -436,13 +443,14 @@ components:
   parameters:
     minute: {name: minute, in: query, description: "A minute's start, or latest.", schema: {type: string, default: latest}, example: "2026-03-06T05:00:00Z"}
     since: {name: since, in: query, description: Adds the change since this earlier minute., schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}
-    day: {name: day, in: query, description: A UTC day., schema: {type: string, format: date}, example: "2026-03-06"}
+    zone: {name: zone, in: query, schema: {$ref: "#/components/schemas/Zone"}, example: UTC}
+    day: {name: day, in: query, description: "A day, in UTC unless a series has a zone.", schema: {type: string, format: date}, example: "2026-03-06"}
     from: {name: from, in: query, description: A time in the first minute., schema: {type: string}, example: "2026-03-06T04:00:00Z"}
     to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
     n: {name: n, in: query, description: "An answer has at most 10,000 rows.", schema: {type: integer, minimum: 1, default: 10}, example: 5}
     key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
     group_by: {name: group_by, in: query, description: "Key fields or the catalogue's columns, with commas between. The rows are then sums of listed keys.", schema: {type: string}}
-    search: {name: search, in: query, description: "Text that some field, title, artist, album or label must contain, in any case.", schema: {type: string}, example: hit}
+    search: {name: search, in: query, description: "Words that must all occur in the fields, title, artist, album or label, whatever the case, accents and apostrophes.", schema: {type: string}, example: hit}
     without: {name: without, in: query, description: "Columns of the catalogue, apart by commas, that must tell nothing of the track.", schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}
     fields:
@@ -498,6 +506,7 @@ components:
         application/vnd.apache.parquet: {}
   schemas:
     Since: {description: "A minute's start, a date, or a length of time before the release, such as 1h.", type: string}
+    Zone: {description: "Of plain dates and of per's periods, such as America/New_York or -05:00. The default is UTC or, with per, the offset of from.", type: string}
     Time: {type: string, format: date-time}
     Text: {description: "Up to 1,024 bytes. An integer means its digits.", type: [string, integer], minLength: 1}
     Event:
@@ -549,6 +558,7 @@ components:
         change_refused_percent: {type: [integer, "null"]}
         change_saturated: {type: [boolean, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
+        period_start: {description: "With per in a zone other than UTC: when the row's period starts there.", type: string, format: date-time}
         missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
         listed: {type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}

@@ -76,7 +76,8 @@ public final class LookUpTiming implements Callable<Void> {
                     cluster.setClock(MIDNIGHT.plus(STEP.multipliedBy(step + 1)));
                 }
                 cluster.awaitPublished(MINUTE);
-                measureWarm(cluster.api(Role.ANALYST), client);
+                // An operator's token has no limits, whose random waits would hide what is measured here.
+                measureWarm(cluster.api(Role.OPERATOR), client);
             }
             measureCold(cluster);
         }
@@ -118,7 +119,7 @@ public final class LookUpTiming implements Callable<Void> {
             cluster.awaitSettled();
             for (int sample = 0; sample < 200; sample++) {
                 boolean played = ThreadLocalRandom.current().nextBoolean();
-                cold.time(played, one(cluster.api(Role.ANALYST), played));
+                cold.time(played, one(cluster.api(Role.OPERATOR), played));
             }
         }
         cold.report("one_key_cold", figures);

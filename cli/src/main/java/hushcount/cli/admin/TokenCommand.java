@@ -1,5 +1,8 @@
 package hushcount.cli.admin;
 
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.ITypeConverter;
+import hushcount.server.identity.Grant;
 import hushcount.cli.api.Table;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
@@ -22,6 +25,16 @@ final class TokenCommand {
     @ParentCommand
     AdminCommand admin = new AdminCommand();
 
+    static final class PerSecond implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (!text.matches("[1-9][0-9]{0,6}(/s)?")) {
+                throw new TypeConversionException("'" + text + "' is not a number of reads a second, such as 20/s");
+            }
+            return Integer.valueOf(text.replace("/s", ""));
+        }
+    }
+
     @Command(
             name = "create",
             header = "Create a token and print it.",
@@ -36,11 +49,12 @@ final class TokenCommand {
                     Role role,
             @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d (default: never).")
                     @Nullable
-                    Duration life)
+                    Duration life,
+            @Option(names = "--rate", paramLabel = "N/s", converter = PerSecond.class, description = "An analyst's reads a second on each node (default: 1000/s).") @Nullable Integer rate)
             throws IOException {
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires)));
+        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires).granted(new Grant(rate))));
         System.out.println(secret);
     }
 

@@ -245,12 +245,14 @@ public final class Api {
     private HttpResponse<InputStream> patiently(String path, HttpRequest.Builder request, Duration patience) {
         Deadline deadline = Deadline.after(patience);
         while (true) {
+            Duration pause = RETRY_PAUSE;
             try {
                 HttpResponse<InputStream> response = exchange(path, request, true);
                 if (!asksToRetry(response.statusCode()) || deadline.passed()) {
                     return response;
                 }
                 whole(response);
+                pause = pauseAfter(response);
                 current = (current + 1) % urls.size();
             } catch (Failure e) {
                 // With no node running at all there is no cause, and no failover to wait for.
@@ -258,8 +260,17 @@ public final class Api {
                     throw e;
                 }
             }
-            Deadline.sleep(RETRY_PAUSE);
+            Deadline.sleep(pause);
         }
+    }
+
+    /** A 429 is waited out as it asks. After any other refusal, the next node may answer at once. */
+    private static Duration pauseAfter(HttpResponse<?> response) {
+        return response.headers()
+                .firstValue("Retry-After")
+                .filter(seconds -> response.statusCode() == 429 && seconds.matches("[1-9][0-9]?"))
+                .map(seconds -> Duration.ofSeconds(Long.parseLong(seconds)))
+                .orElse(RETRY_PAUSE);
     }
 
     private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request, boolean mayRepeat) {

@@ -37,8 +37,13 @@ public final class Times {
     public static final class Through implements ITypeConverter<Instant> {
         @Override
         public Instant convert(String text) {
-            return isDate(text) ? day(text).atTime(23, 59).toInstant(ZoneOffset.UTC) : instant(text);
+            return through(text, ZoneOffset.UTC);
         }
+    }
+
+    /** A time, or the last minute of a date in that zone. */
+    public static Instant through(String text, ZoneId zone) {
+        return isDate(text) ? day(text).plusDays(1).atStartOfDay(zone).minusMinutes(1).toInstant() : instant(text);
     }
 
     private static boolean isDate(String text) {

@@ -1,5 +1,7 @@
 package hushcount.cli.read;
 
+import java.time.ZoneOffset;
+import java.time.ZoneId;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
@@ -34,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
             "Examples:",
             "  hushcount get track=trk:77 region=US",
             "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h",
+            "  hushcount get track=trk:77 region=US --from 2026-03-02 --per 1d --zone America/New_York",
             "  hushcount get 'artist=The Lanterns' region=US --group-by album",
             "  hushcount get --catalogue tracks.csv --key track --group-by album",
             "  hushcount get --catalogue tracks.csv --key track --since 7d --against 7d"
@@ -41,6 +44,7 @@ import tools.jackson.databind.node.ObjectNode;
         sortOptions = false)
 public final class GetCommand implements Callable<Integer> {
     static final String MINUTE = "The release, such as 2026-03-06T05:00:00Z, or a date's last (default: latest).";
+    static final String ZONE = "The time zone of dates, days and weeks, such as America/New_York (default: UTC).";
 
     @Parameters(
             paramLabel = "FIELD=VALUE",
@@ -68,17 +72,16 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     String against;
 
-    @Option(names = "--day", paramLabel = "DAY", description = "A row for each published minute of this UTC day.")
+    @Option(names = "--day", paramLabel = "DAY", description = "A row for each published minute of this day.")
     @Nullable
     LocalDate day;
 
     @Option(
             names = "--from",
             paramLabel = "TIME",
-            converter = Times.From.class,
             description = "A row for each published minute from this time or date.")
     @Nullable
-    Instant from;
+    String from;
 
     @Option(
             names = "--to",
@@ -97,6 +100,10 @@ public final class GetCommand implements Callable<Integer> {
             description = "A row for each period, such as 1h, 7d, 1w or 1mo, with its change.")
     @Nullable
     String per;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = ZONE + " With --per, the default is the offset of --from.")
+    @Nullable
+    ZoneId zone;
 
     @Option(
             names = "--group-by",
@@ -135,6 +142,10 @@ public final class GetCommand implements Callable<Integer> {
         if (against != null && since == null) {
             throw Failure.misuse("--against needs --since, such as --since 7d --against 7d");
         }
+        if (from != null) {
+            // Only checked here. The node needs its offset, or the date as a date.
+            through(from);
+        }
         Api api = connection.api(Role.ANALYST);
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
         if (file != null || against != null || sumOnly || !groupBy.isEmpty()) {
@@ -166,12 +177,16 @@ public final class GetCommand implements Callable<Integer> {
     /** The release whose keys a file is read for. A series may end in the future. */
     private Instant releaseOfKeys(Api api) {
         if (minute != null && !minute.equals("latest")) {
-            return new Times.Through().convert(minute);
+            return through(minute);
         }
         String end = day != null ? day.toString() : to;
         return end == null || end.equals("latest")
                 ? ReleaseWalk.latest(api)
-                : ReleaseWalk.latestUpTo(api, new Times.Through().convert(end));
+                : ReleaseWalk.latestUpTo(api, through(end));
+    }
+
+    private Instant through(String time) {
+        return Times.through(time, zone == null ? ZoneOffset.UTC : zone);
     }
 
     private Map<String, String> options() {
@@ -189,6 +204,7 @@ public final class GetCommand implements Callable<Integer> {
         add.accept("to", to);
         add.accept("step", step);
         add.accept("per", per);
+        add.accept("zone", zone);
         return options;
     }
 }

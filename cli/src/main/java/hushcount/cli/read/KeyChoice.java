@@ -23,7 +23,7 @@ final class KeyChoice {
     @Option(
             names = "--search",
             paramLabel = "TEXT",
-            description = "Only keys with a field, title, artist, album or label that contains this.")
+            description = "Only keys with all of these words in their fields, title, artist, album or label, whatever the case and accents.")
     @Nullable
     String search;
 

@@ -1,5 +1,6 @@
 package hushcount.cli.read;
 
+import java.time.ZoneId;
 import hushcount.cli.api.Connection;
 import hushcount.server.identity.Role;
 import java.io.IOException;
@@ -48,6 +49,10 @@ public final class TopCommand implements Callable<Integer> {
     @Nullable
     String groupBy;
 
+    @Option(names = "--zone", paramLabel = "ZONE", description = GetCommand.ZONE)
+    @Nullable
+    ZoneId zone;
+
     @Mixin
     KeyChoice keys = new KeyChoice();
 
@@ -62,7 +67,7 @@ public final class TopCommand implements Callable<Integer> {
         Question question = keys.question()
                 .with("n", n)
                 .with("minute", minute)
-                .with("since", since)
+                .with("since", since).with("zone", zone)
                 .with("group_by", groupBy);
         display.print(connection.api(Role.ANALYST), since == null ? "/v1/top" : "/v1/risers", question);
         return 0;

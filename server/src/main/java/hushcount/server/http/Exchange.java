@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import java.time.Duration;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Token;
 import java.io.IOException;
@@ -22,7 +23,7 @@ record Exchange(
         String segment,
         Reply reply,
         @Nullable Caller caller) {
-    record Caller(Token token, Admission.Ticket ticket) {}
+    record Caller(Token token, Admission.Ticket ticket, TokenLimits limits) {}
 
     /** Whether the request names that media type itself, and not only by a wildcard. */
     boolean accepts(String mediaType) {
@@ -31,6 +32,11 @@ record Exchange(
 
     Token token() {
         return Objects.requireNonNull(caller).token();
+    }
+
+    /** Returns how long the look-up must wait, or refuses it with 429. */
+    Duration admitLookUp(int keys) {
+        return Objects.requireNonNull(caller).limits().admitLookUp(token(), keys);
     }
 
     /** Claims heap until the answer is written, or refuses with 429. */

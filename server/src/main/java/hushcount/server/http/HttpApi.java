@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import java.security.SecureRandom;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.admin.ControllerClient;
@@ -97,6 +98,7 @@ public final class HttpApi implements AutoCloseable {
                 connections,
                 lanes,
                 new Tokens(views, releases, controller, health),
+                new TokenLimits(System::nanoTime, () -> releases.view().topology().roster().nodes().size(), new SecureRandom()),
                 config.genesis().onTestClock(),
                 registry);
         QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);

@@ -195,7 +195,7 @@ final class OperatorEndpoints {
                 members.put(
                         "now",
                         Instant.ofEpochMilli(
-                                        Query.millis("now", members.path("now").asString("")))
+                                        LocalTimes.millis("now", members.path("now").asString("")))
                                 .toString());
             }
             // Settings and tokens have optional members, and check the others themselves.

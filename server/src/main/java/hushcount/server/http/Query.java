@@ -24,13 +24,10 @@ import org.jspecify.annotations.Nullable;
  * option's name, the name means the field, and the option is written with an underscore in front.
  */
 final class Query {
-    static final String LATEST = "latest";
     private static final Pattern STEP = Pattern.compile("([1-9][0-9]{0,5})([mhdw]?)");
     private static final Pattern WEEKS_OR_MONTHS = Pattern.compile("([1-9][0-9]{0,5})(w|mo)");
-    private static final Pattern DAY = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
-    private static final Pattern LOST_PLUS = Pattern.compile("(?<=.{16}) (?=[0-9]{2}:[0-9]{2}$)");
     /** Keeps minutes, and their differences, within an int. It is in the year 3871. */
-    private static final int FARTHEST_MINUTE = 1_000_000_000;
+    static final int FARTHEST_MINUTE = 1_000_000_000;
 
     private final Map<String, String> left = new LinkedHashMap<>();
     private final Set<String> keyFields;
@@ -168,102 +165,15 @@ final class Query {
     }
 
     /** Null unless it is a length of time with its unit, such as 1h. */
-    private static @Nullable Integer length(String text) {
+    static @Nullable Integer length(String text) {
         Matcher length = STEP.matcher(text);
         return length.matches() && !length.group(2).isEmpty() ? lengthOf(length) : null;
     }
 
-    /** The time up to a release: of some length, from the start of a date, or after an earlier minute. */
-    static @Nullable Period since(@Nullable String text, Release release) {
-        if (text == null) {
-            return null;
-        }
-        Integer length = DAY.matcher(text).matches()
-                ? Integer.valueOf(release.minute() + 1 - Minutes.firstOf(day("since", text)))
-                : length(text);
-        return length != null
-                ? Period.ofLength(length, release)
-                : Period.since(Objects.requireNonNull(minute("since", text)), release);
-    }
-
-    /** How long before a release an earlier period ends, which is given as that length or as its last minute. */
-    static int against(String text, Release release) {
-        Integer length = length(text);
-        return length != null ? length : release.minute() - Objects.requireNonNull(minute("against", text));
-    }
-
+    /** A date, in days since the epoch. */
     @Nullable
     Integer day(String name) {
         String text = option(name);
-        return text == null ? null : day(name, text);
-    }
-
-    private static int day(String name, String text) {
-        long millis = DAY.matcher(text).matches() ? Rfc3339.parseMillis(text + "T00:00Z") : Rfc3339.MALFORMED;
-        if (millis == Rfc3339.MALFORMED) {
-            throw new Refusal(400, name + " must be a date, such as 2026-03-06.");
-        }
-        return Minutes.day(minuteWithinReach("The day " + text, millis));
-    }
-
-    /** The minute that a time falls in, or a date's first. */
-    @Nullable
-    Integer from(Releases releases) {
-        return time("from", releases, 0);
-    }
-
-    /** The minute that a time falls in, or a date's last. */
-    @Nullable
-    Integer to(Releases releases) {
-        return time("to", releases, Minutes.PER_DAY - 1);
-    }
-
-    private @Nullable Integer time(String name, Releases releases, int minuteOfDate) {
-        String text = option(name);
-        if (text == null) {
-            return null;
-        }
-        if (DAY.matcher(text).matches()) {
-            return Minutes.firstOf(day(name, text)) + minuteOfDate;
-        }
-        return text.equals(LATEST) ? releases.latest().minute() : minuteOf(millis(name, text));
-    }
-
-    /** A minute, named by its start, or a date's last. */
-    static @Nullable Integer minute(String name, @Nullable String text) {
-        if (text == null) {
-            return null;
-        }
-        if (DAY.matcher(text).matches()) {
-            return Minutes.lastOf(day(name, text));
-        }
-        long millis = millis(name, text);
-        int minute = minuteWithinReach("The minute " + text, millis);
-        if (millis % Minutes.MILLIS != 0) {
-            throw new Refusal(400, name + " must be the start of a minute, such as " + Minutes.format(minute) + ".");
-        }
-        return minute;
-    }
-
-    static long millis(String name, String text) {
-        // An offset's plus sign that was not percent-encoded arrives as a space.
-        long millis = Rfc3339.parseMillis(LOST_PLUS.matcher(text).replaceFirst("+"));
-        if (millis == Rfc3339.MALFORMED) {
-            throw new Refusal(400, name + " must be an RFC 3339 time with an offset, such as 2026-03-06T05:00:00Z.");
-        }
-        return millis;
-    }
-
-    /** For a time that an answer may name, which must be the one asked for. */
-    private static int minuteWithinReach(String subject, long millis) {
-        int minute = minuteOf(millis);
-        if (minute == FARTHEST_MINUTE) {
-            throw new Refusal(404, subject + " is far in the future: nothing is planned or published for it.");
-        }
-        return minute;
-    }
-
-    private static int minuteOf(long millis) {
-        return Math.clamp(Math.floorDiv(millis, Minutes.MILLIS), -FARTHEST_MINUTE, FARTHEST_MINUTE);
+        return text == null ? null : LocalTimes.day(name, text);
     }
 }

@@ -94,7 +94,7 @@ final class ReadEndpoints {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.NDJSON);
         boolean withMinute = query.flag("with_minute");
-        Release release = release(exchange, exchange.segment());
+        Release release = release(exchange, LocalTimes.UTC.release(exchange.segment()));
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
         send(exchange, listings(exchange, release).all(release, query.selection(), withMinute), format);
@@ -103,11 +103,12 @@ final class ReadEndpoints {
     private void lookUpOne(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Integer minute = minute(query.option("minute"));
+        LocalTimes times = LocalTimes.in(query.option("zone"));
+        Integer minute = times.release(query.option("minute"));
         String since = query.option("since");
         Catalogue catalogue = catalogues.current();
         Function<Release, Table> lookUp = release -> lookUps(exchange, catalogue, release.minute())
-                .one(named(exchange, release), Query.since(since, release), query.fields());
+                .one(named(exchange, release), times.since(since, release), query.fields());
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -122,22 +123,24 @@ final class ReadEndpoints {
 
     private void lookUpMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        KeyListBody body = keyList(exchange, List.of("minute", "since"));
-        Release release = release(exchange, body.options().get("minute"));
-        Period period = Query.since(body.options().get("since"), release);
+        KeyListBody body = keyList(exchange, List.of("minute", "since", "zone"));
+        LocalTimes times = LocalTimes.in(body.options().get("zone"));
+        Release release = release(exchange, times.release(body.options().get("minute")));
+        Period period = times.since(body.options().get("since"), release);
         send(exchange, lookUps(exchange, body, release.minute()).many(release, period, body), format);
     }
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        KeyListBody body = keyList(exchange, List.of("minute", "since", "against"));
-        Release release = release(exchange, body.options().get("minute"));
-        Period period = Query.since(body.options().get("since"), release);
+        KeyListBody body = keyList(exchange, List.of("minute", "since", "against", "zone"));
+        LocalTimes times = LocalTimes.in(body.options().get("zone"));
+        Release release = release(exchange, times.release(body.options().get("minute")));
+        Period period = times.since(body.options().get("since"), release);
         if (period == null) {
             throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
         }
         String against = body.options().get("against");
-        Period earlier = period.shiftedBack(against == null ? period.length() : Query.against(against, release));
+        Period earlier = period.shiftedBack(against == null ? period.length() : times.against(against, release));
         send(exchange, lookUps(exchange, body, release.minute()).movers(earlier, period, body), format);
     }
 
@@ -147,15 +150,15 @@ final class ReadEndpoints {
         Timeline timeline = timeline(exchange, query);
         send(
                 exchange,
-                lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields()),
+                timeline.dated(lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields())),
                 format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per"));
+        KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per", "zone"));
         Timeline timeline = timeline(exchange, new Query(body.options()));
-        send(exchange, lookUps(exchange, body, timeline.lastMinute()).series(timeline, body), format);
+        send(exchange, timeline.dated(lookUps(exchange, body, timeline.lastMinute()).series(timeline, body)), format);
     }
 
     private Timeline timeline(Exchange exchange, Query query) {
@@ -164,19 +167,27 @@ final class ReadEndpoints {
         if (per != null && step != null) {
             throw new Refusal(400, "Give step for running counts or per for each period's change, not both.");
         }
-        Integer day = query.day("day");
-        Integer from = query.from(releases);
-        Integer to = query.to(releases);
+        String day = query.option("day");
+        String fromText = query.option("from");
+        String toText = query.option("to");
+        String zone = query.option("zone");
+        if (zone == null && per != null) {
+            // Whoever asks for days from a midnight at -05:00 means the days of that offset.
+            zone = LocalTimes.offsetOf(fromText != null ? fromText : toText);
+        }
+        LocalTimes times = LocalTimes.in(zone);
+        Integer from = times.from(fromText, releases);
+        Integer to = times.to(toText, releases);
         if (day != null) {
-            from = from == null ? Minutes.firstOf(day) : Math.max(from, Minutes.firstOf(day));
-            to = to == null ? Minutes.lastOf(day) : Math.min(to, Minutes.lastOf(day));
+            from = Math.max(Objects.requireNonNullElse(from, Integer.MIN_VALUE), times.startOfDay("day", day));
+            to = Math.min(Objects.requireNonNullElse(to, Integer.MAX_VALUE), times.endOfDay("day", day));
         }
         int last = to != null ? to : Math.max(releases.latest().minute(), Objects.requireNonNullElse(from, 0));
-        int first = from != null ? from : Minutes.firstOf(Minutes.day(last));
+        int first = from != null ? from : times.days().startOfDayAt(last);
         View view = releases.viewFor(last);
         ReadRoom room = new ReadRoom(exchange);
         return per != null
-                ? Timeline.per(view, first, last, per, room)
+                ? Timeline.per(view, first, last, per, times.days(), room)
                 : Timeline.stepping(view, first, last, Objects.requireNonNullElse(step, 1), room);
     }
 
@@ -204,7 +215,8 @@ final class ReadEndpoints {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         int n = query.integer("n", USUAL_TOP_ROWS);
-        Release release = release(exchange, query.option("minute"));
+        LocalTimes times = LocalTimes.in(query.option("zone"));
+        Release release = release(exchange, times.release(query.option("minute")));
         List<String> groupBy = query.names("group_by");
         if (groupBy != null) {
             makeRoomForPages(exchange);
@@ -225,8 +237,9 @@ final class ReadEndpoints {
         if (given == null) {
             throw new Refusal(400, "Risers need since: an earlier minute, or a length of time such as 1h.");
         }
-        Release release = release(exchange, query.option("minute"));
-        Period period = Objects.requireNonNull(Query.since(given, release));
+        LocalTimes times = LocalTimes.in(query.option("zone"));
+        Release release = release(exchange, times.release(query.option("minute")));
+        Period period = Objects.requireNonNull(times.since(given, release));
         List<String> groupBy = query.names("group_by");
         if (groupBy != null || period.spansDays()) {
             makeRoomForPages(exchange);
@@ -276,14 +289,9 @@ final class ReadEndpoints {
         exchange.reply().json(privacy.ofDays(from, to));
     }
 
-    private Release release(Exchange exchange, @Nullable String text) {
-        Integer minute = minute(text);
+    /** @param minute null for the latest */
+    private Release release(Exchange exchange, @Nullable Integer minute) {
         return named(exchange, minute == null ? releases.latest() : releases.at(minute));
-    }
-
-    /** Null for the latest. */
-    private static @Nullable Integer minute(@Nullable String text) {
-        return Query.LATEST.equals(text) ? null : Query.minute("minute", text);
     }
 
     private static Release named(Exchange exchange, Release release) {

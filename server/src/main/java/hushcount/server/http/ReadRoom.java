@@ -38,6 +38,11 @@ final class ReadRoom implements Room {
         await(exchange.reply()::takeTurn);
     }
 
+    @Override
+    public void admitLookUp(int keys) {
+        await(() -> Thread.sleep(exchange.admitLookUp(keys)));
+    }
+
     private static void await(Wait wait) {
         try {
             wait.run();

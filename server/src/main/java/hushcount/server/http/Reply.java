@@ -90,6 +90,13 @@ final class Reply extends OutputStream {
         }
     }
 
+    void problem(int status, String detail, long retryAfterSeconds) {
+        problem(status, detail);
+        if (!broken) {
+            header("Retry-After", Long.toString(retryAfterSeconds));
+        }
+    }
+
     /** For answers that do not show their own end. HTTP/1.0 has no chunks, so a broken one would pass for whole. */
     void requireChunks() {
         if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {

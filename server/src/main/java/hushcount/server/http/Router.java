@@ -43,6 +43,7 @@ final class Router extends Handler.Abstract {
     private final List<Route> routes;
     private final WaitingConnections connections;
     private final Tokens tokens;
+    private final TokenLimits limits;
     private final boolean testCluster;
     private final Lanes lanes;
     private final Semaphore turns =
@@ -55,11 +56,13 @@ final class Router extends Handler.Abstract {
             WaitingConnections connections,
             Lanes lanes,
             Tokens tokens,
+            TokenLimits limits,
             boolean testCluster,
             PrometheusRegistry registry) {
         this.routes = routes;
         this.connections = connections;
         this.tokens = tokens;
+        this.limits = limits;
         this.testCluster = testCluster;
         this.lanes = lanes;
         seconds = Histogram.builder()
@@ -86,6 +89,8 @@ final class Router extends Handler.Abstract {
             answer(route, Objects.requireNonNull(route.match(path)), request, reply);
         } catch (Refusal refusal) {
             reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
+        } catch (TokenLimits.Exceeded limit) {
+            reply.problem(429, String.valueOf(limit.getMessage()), limit.retryAfterSeconds());
         } catch (CheckedFile.UnreadableException e) {
             reply.problem(503, "This node's copy of the catalogue is being replaced. Ask another node.");
         } catch (BadInputException e) {
@@ -136,13 +141,14 @@ final class Router extends Handler.Abstract {
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
             tokens.requireClaimed();
         }
+        limits.admitRead(token);
         Connection connection = request.getConnectionMetaData().getConnection();
         try (Admission.Ticket ticket = lanes.of(lane).enter(token.name())) {
             connections.noteAdmitted(connection);
             if (lane == RequestClass.READ) {
                 TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());
             }
-            route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket)));
+            route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket, limits)));
         } finally {
             connections.noteAnswered(connection);
         }

@@ -1,5 +1,6 @@
 package hushcount.server.identity;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * A bearer token as the cluster keeps it: only its hash.
  *
  * @param expires by the real time that most clocks show, also in a test cluster; null for never
+ * @param grant the usual one if it is left out
  */
 public record Token(
         String name,
         Role role,
         String sha256,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant expires) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant expires,
+        Grant grant) {
     private static final int LONGEST_NAME = 63;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -32,6 +35,10 @@ public record Token(
         if (!sha256.matches("[0-9a-f]{64}")) {
             throw new IllegalArgumentException("a token's sha256 is 64 lower-case hex digits");
         }
+        grant = Objects.requireNonNullElse(grant, Grant.USUAL);
+        if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
+            throw new IllegalArgumentException("only an analyst's token can have limits of its own");
+        }
     }
 
     public static String newSecret() {
@@ -41,18 +48,22 @@ public record Token(
     }
 
     public static Token of(String name, Role role, String secret) {
-        return new Token(name, role, hash(secret), null);
+        return new Token(name, role, hash(secret), null, Grant.USUAL);
     }
 
     public Token expiringAt(@Nullable Instant time) {
-        return new Token(name, role, sha256, time);
+        return new Token(name, role, sha256, time, grant);
+    }
+
+    public Token granted(Grant own) {
+        return new Token(name, role, sha256, expires, own);
     }
 
     /** Under a name that ends in a part of its hash, for when its own is taken. A second call changes nothing more. */
     public Token setApart() {
         String mark = "." + sha256.substring(0, 8);
         String stem = name.substring(0, Math.min(name.length(), LONGEST_NAME - mark.length()));
-        return name.endsWith(mark) ? this : new Token(stem + mark, role, sha256, expires);
+        return name.endsWith(mark) ? this : new Token(stem + mark, role, sha256, expires, grant);
     }
 
     public boolean worksAt(long nowMillis) {

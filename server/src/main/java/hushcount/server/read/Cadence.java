@@ -5,7 +5,7 @@ import hushcount.server.admin.Refusal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 
-/** How a series is cut into periods. They start at midnight UTC, or a whole number of periods after it. */
+/** How a series is cut into periods. They follow a zone's calendar and clocks, so a day may have 23 or 25 hours. */
 public record Cadence(int amount, Unit unit) {
     /** Weeks start on Monday and months on their first day. Several days start on the series' own first. */
     public enum Unit {
@@ -40,24 +40,43 @@ public record Cadence(int amount, Unit unit) {
     }
 
     /** The first minute of the first period of a series that starts at this one. */
-    int startOf(int minute) {
-        return switch (unit) {
-            case MINUTES -> minute - Math.floorMod(minute, Math.min(amount, Minutes.PER_DAY));
-            case WEEKS -> firstOf(dateOf(minute).with(DayOfWeek.MONDAY));
-            case MONTHS -> firstOf(dateOf(minute).withDayOfMonth(1));
-        };
+    int startOf(int minute, LocalDays days) {
+        if (dividesDay()) {
+            int start = minute;
+            while (!beginsPeriod(start, days)) {
+                start--;
+            }
+            return start;
+        }
+        LocalDate date = days.dateOf(minute);
+        return days.firstMinuteOf(switch (unit) {
+            case MINUTES -> date;
+            case WEEKS -> date.with(DayOfWeek.MONDAY);
+            case MONTHS -> date.withDayOfMonth(1);
+        });
     }
 
     /** The first minute of the period after the one that starts at this one. */
-    int after(int start) {
-        return unit == Unit.MONTHS ? firstOf(dateOf(start).plusMonths(amount)) : start + leastMinutes();
+    int after(int start, LocalDays days) {
+        if (dividesDay()) {
+            int next = start + 1;
+            while (!beginsPeriod(next, days)) {
+                next++;
+            }
+            return next;
+        }
+        LocalDate date = days.dateOf(start);
+        return days.firstMinuteOf(unit == Unit.MONTHS ? date.plusMonths(amount) : date.plusDays(leastMinutes() / Minutes.PER_DAY));
     }
 
-    private static LocalDate dateOf(int minute) {
-        return LocalDate.ofEpochDay(Minutes.day(minute));
+    private boolean dividesDay() {
+        return leastMinutes() < Minutes.PER_DAY;
     }
 
-    private static int firstOf(LocalDate date) {
-        return Minutes.firstOf(Math.toIntExact(date.toEpochDay()));
+    /** The clocks show a multiple of the length, or have just jumped over one. */
+    private boolean beginsPeriod(int minute, LocalDays days) {
+        int shown = days.onWallClock(minute);
+        return Math.floorMod(shown, amount) == 0
+                || Math.floorDiv(shown, amount) != Math.floorDiv(days.onWallClock(minute - 1), amount);
     }
 }

@@ -103,7 +103,7 @@ public final class LookUps {
         Stream<@Nullable Object[]> sums(FigureColumns figures) {
             return IntStream.range(0, stops.size() * groups.size()).mapToObj(row -> {
                 int stop = row / groups.size();
-                return after(stops.get(stop), LookUps.sums(readings, figures, stop, groups.get(row % groups.size())));
+                return Table.inFront(stops.get(stop).release().minute(), LookUps.sums(readings, figures, stop, groups.get(row % groups.size())));
             });
         }
     }
@@ -134,17 +134,20 @@ public final class LookUps {
         Movers movers = new Movers(earlier, period);
         KeyList keys = body.keysOf(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
-        Readings readings = new Readings(lookUp(), room, movers.stops(), period.end(), keys.encoded(), false);
+        Readings readings = new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
         return withDetails(movers.rank(readings, keys, body.groupBy()));
     }
 
     /** The keys are in the encoding of the first stop's day. */
     private RowReadings read(List<Stop> stops, List<byte[]> keys) {
-        return new RowReadings(lookUp(), room, catalogue, stops, keys);
+        return new RowReadings(lookUp(keys.size()), room, catalogue, stops, keys);
     }
 
-    private SteadyLookUp lookUp() {
-        return new SteadyLookUp(env, counters);
+    /** Any wait lies within the look-up, so that its deadline rounds the wait and the work together. */
+    private SteadyLookUp lookUp(int keys) {
+        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
+        room.admitLookUp(keys);
+        return lookUp;
     }
 
     private Table rowsOfKey(List<Stop> stops, Map<String, String> key) {
@@ -157,13 +160,6 @@ public final class LookUps {
         return readings.sum(figures, stop, group::keys)
                 .hiddenIf(group.overlaps())
                 .cells(group.labels());
-    }
-
-    private static @Nullable Object[] after(Stop stop, @Nullable Object[] cells) {
-        @Nullable Object[] row = new Object[1 + cells.length];
-        row[0] = stop.release().minute();
-        System.arraycopy(cells, 0, row, 1, cells.length);
-        return row;
     }
 
     private Table withDetails(Table table) {

@@ -22,4 +22,7 @@ public interface Room {
 
     /** Waits for one of the cores that large reads share. */
     void takeTurn();
+
+    /** Counts a look-up of so many keys that the analyst chose against her token's limits, which may make it wait. */
+    default void admitLookUp(int keys) {}
 }

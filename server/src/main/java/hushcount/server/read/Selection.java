@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the fields of the key or rollup; null for the first that has all of the filters' fields
  * @param filters the values that fields, or the catalogue's columns, must have; empty for a column that must tell nothing
- * @param search text that some field must contain; empty for none
+ * @param search words to be found among the fields and the catalogue's names; empty for none
  */
 public record Selection(@Nullable Set<String> key, Map<String, String> filters, String search) {
     /** Refuses a selection that will not fit the keys of a minute, which need not be published yet. */

@@ -1,5 +1,10 @@
 package hushcount.server.read;
 
+import hushcount.formats.output.Column;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.view.View;
@@ -15,7 +20,12 @@ public final class Timeline {
     /** A stop with its period, and what a read makes for it before it knows how much more it needs. */
     private static final int BYTES_PER_POINT = 340;
 
+    private static final int BYTES_PER_LOCAL_START = 128;
+    private static final Column PERIOD_START = new Column("period_start", Column.Type.TEXT);
+
     private final List<Stop> stops;
+    /** Each period's start in local time, by its first minute. Empty in UTC, where a row's minute shows its date. */
+    private final NavigableMap<Integer, String> localStarts;
 
     /** The published minutes among {@code from}, {@code from + step} and so on up to {@code to}. */
     public static Timeline stepping(View view, int from, int to, int step, Room room) {
@@ -29,23 +39,28 @@ public final class Timeline {
                 Releases.requireKnown(view, minute);
             }
         }
-        return new Timeline(view, from, stops);
+        return new Timeline(view, from, stops, Collections.emptyNavigableMap());
     }
 
     /** The end of each period from the one that holds {@code from}. The last ends at {@code to} or the newest release. */
-    public static Timeline per(View view, int from, int to, Cadence cadence, Room room) {
+    public static Timeline per(View view, int from, int to, Cadence cadence, LocalDays days, Room room) {
         makeRoom(view, from, to, cadence.leastMinutes(), room);
         List<Stop> stops = new ArrayList<>();
-        for (int start = cadence.startOf(from); start <= to; start = cadence.after(start)) {
-            int length = cadence.after(start) - start;
+        NavigableMap<Integer, String> localStarts = new TreeMap<>();
+        for (int start = cadence.startOf(from, days), length; start <= to; start += length) {
+            length = cadence.after(start, days) - start;
+            if (!days.isUtc()) {
+                room.reserve(BYTES_PER_LOCAL_START);
+                localStarts.put(start, days.format(start));
+            }
             Period.published(view, start, Math.min(to, start + length - 1), length)
                     .filter(period -> period.end().minute() >= from)
                     .ifPresent(period -> stops.add(new Stop(period)));
         }
-        return new Timeline(view, from, stops);
+        return new Timeline(view, from, stops, localStarts);
     }
 
-    private Timeline(View view, int from, List<Stop> stops) {
+    private Timeline(View view, int from, List<Stop> stops, NavigableMap<Integer, String> localStarts) {
         if (stops.isEmpty()) {
             throw new Refusal(
                     404,
@@ -54,6 +69,7 @@ public final class Timeline {
                             : "No minute of that range is published.");
         }
         this.stops = stops;
+        this.localStarts = localStarts;
     }
 
     private static void makeRoom(View view, int from, int to, int step, Room room) {
@@ -83,6 +99,19 @@ public final class Timeline {
                     413,
                     "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
         }
+    }
+
+    /** Puts each period's local start in front of its rows, since a day in New York ends on the next date in UTC. */
+    public Table dated(Table series) {
+        if (localStarts.isEmpty() || series.columns().contains(PERIOD_START)) {
+            return series;
+        }
+        int minute = series.columns().indexOf(RowLayout.MINUTE);
+        return new Table(
+                series.summary(),
+                Stream.concat(Stream.of(PERIOD_START), series.columns().stream()).toList(),
+                series.rows().map(cells -> Table.inFront(localStarts.floorEntry((Integer) cells[minute]).getValue(), cells)),
+                series.counted());
     }
 
     public int lastMinute() {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.query;
 
+import java.util.stream.Stream;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.Map;
  *
  * @param keyIndex the main key (0) or a rollup
  * @param fields the values that fields must have, by their position in that key
- * @param search text that some field, or some detail of the item, must contain in any case; empty for no search
+ * @param words to be found among the fields and the details of the item
  * @param catalogue the id of the one that gives the items' details; empty if they are not to be read
  * @param itemField the position of its field in the key
  * @param details the values that one of the item's rows must have; an item without rows has only empty ones
@@ -18,14 +19,17 @@ import java.util.Map;
 public record KeyFilter(
         int keyIndex,
         Map<Integer, String> fields,
-        String search,
+        Search words,
         String catalogue,
         int itemField,
         Map<String, String> details) {
     public KeyFilter {
         details = Map.copyOf(details);
         fields = Map.copyOf(fields);
-        search = folded(search);
+    }
+
+    public KeyFilter(int keyIndex, Map<Integer, String> fields, String search, String catalogue, int itemField, Map<String, String> details) {
+        this(keyIndex, fields, new Search(search), catalogue, itemField, details);
     }
 
     public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {
@@ -36,43 +40,33 @@ public record KeyFilter(
         return new KeyFilter(keyIndex, Map.of(), "");
     }
 
+    public String search() {
+        return words.text();
+    }
+
     /** Takes the catalogue that it names. */
     public boolean matches(byte[] key, int offset, int length, Catalogue named) {
         if (KeyCodec.keyIndex(key, offset) != keyIndex) {
             return false;
         }
-        if (fields.isEmpty() && search.isEmpty() && details.isEmpty()) {
+        if (fields.isEmpty() && words.isEmpty() && details.isEmpty()) {
             return true;
         }
         List<String> values = KeyCodec.decode(key, offset, length);
-        boolean found = search.isEmpty();
         for (int field = 0; field < values.size(); field++) {
             String value = values.get(field);
             if (!fields.getOrDefault(field, value).equals(value)) {
                 return false;
             }
-            found = found || isSought(value);
         }
-        if (found && details.isEmpty()) {
-            return true;
+        boolean found = words.isFoundIn(values);
+        if (details.isEmpty() && (found || catalogue.isEmpty())) {
+            return found;
         }
         List<Catalogue.Row> rows = named.rowsOf(values.get(itemField));
         boolean fits = rows.isEmpty()
                 ? details.values().stream().allMatch(String::isEmpty)
                 : rows.stream().anyMatch(row -> row.has(details));
-        return fits && (found || rows.stream().flatMap(Catalogue.Row::names).anyMatch(this::isSought));
-    }
-
-    private boolean isSought(String text) {
-        return folded(text).contains(search);
-    }
-
-    /** Letter by letter, since a text's lower case depends on where it ends (Σ), and may gain a letter (İ). */
-    private static String folded(String text) {
-        StringBuilder folded = new StringBuilder(text.length());
-        text.codePoints()
-                .map(letter -> Character.toLowerCase(Character.toUpperCase(letter)))
-                .forEach(letter -> folded.append(letter == 'ß' ? "ss" : Character.toString(letter)));
-        return folded.toString();
+        return fits && (found || words.isFoundIn(Stream.concat(values.stream(), rows.stream().flatMap(Catalogue.Row::names)).toList()));
     }
 }

@@ -1,0 +1,121 @@
+package hushcount.server.http;
+
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * How fast each analyst's token may read on this node. Operators are trusted, and have no limits.
+ *
+ * <p>The limits on look-ups protect listeners. A played key takes about 0.45 µs longer to look up than an unplayed one. The
+ * look-up's deadline hides that, unless the analyst loads the node until the work ends right at the deadline, and averages many
+ * tries. What n tries of k keys tell grows with n·k², so a token has a budget of that for prompt look-ups. Beyond the budget, a
+ * look-up first waits for a random time whose variance grows with k. What those tell grows with n·k, which has a rate limit.
+ * docs/privacy-audit.md, "Limits on look-ups", works out what is left.
+ */
+final class TokenLimits {
+    static final int USUAL_READS_PER_SECOND = 1000;
+    private static final int BURST_SECONDS = 5;
+
+    /** Larger look-ups tell no more, as measured: their time varies more, in step with their size. */
+    static final int MOST_COUNTED_KEYS = 100;
+
+    static final double PROMPT_BURST = 500_000;
+    static final double PROMPT_PER_DAY = 125_000;
+    static final double KEYS_BURST = 500_000;
+    static final double KEYS_PER_SECOND = 200;
+    /** A wait is the sum of four exponential ones. With fewer than three, the shortest waits would give the work away. */
+    private static final int WAIT_PARTS = 4;
+
+    private static final double WAIT_PART_NANOS_FOR_ONE_KEY = 5e6;
+
+    /** An analyst can ask every node, so a larger cluster divides what this many nodes allow. */
+    private static final double NODES_WITH_WHOLE_LIMITS = 3;
+    /** Smaller shares would hinder a program that asks a single node. */
+    private static final int MOST_SHARING_NODES = 48;
+
+    private static final long SECONDS_PER_DAY = Duration.ofDays(1).toSeconds();
+
+    private record Allowances(Allowance reads, Allowance keys, Allowance prompt) {}
+
+    /** A refusal that says when to ask again. */
+    static final class Exceeded extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final long seconds;
+
+        private Exceeded(String limit, Duration wait) {
+            super("The token is over its limit of %s on this node. Ask again in %d s.".formatted(limit, secondsOf(wait)));
+            seconds = secondsOf(wait);
+        }
+
+        private static long secondsOf(Duration wait) {
+            return Math.ceilDiv(wait.toNanos(), 1_000_000_000);
+        }
+
+        long retryAfterSeconds() {
+            return seconds;
+        }
+    }
+
+    /** By name, so that a token which is made again does not start afresh. */
+    private final Map<String, Allowances> byName = new ConcurrentHashMap<>();
+
+    private final LongSupplier nanoTime;
+    private final IntSupplier nodes;
+    private final RandomGenerator random;
+
+    /** @param random must be unpredictable, and safe for many threads */
+    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, RandomGenerator random) {
+        this.nanoTime = nanoTime;
+        this.nodes = nodes;
+        this.random = random;
+    }
+
+    void admitRead(Token token) {
+        if (token.role() != Role.ANALYST) {
+            return;
+        }
+        Integer own = token.grant().rate();
+        int rate = own == null ? USUAL_READS_PER_SECOND : own;
+        Duration wait = of(token).reads.take(1, rate, (double) BURST_SECONDS * rate, nanoTime.getAsLong());
+        if (wait.isPositive()) {
+            throw new Exceeded(rate + " reads a second", wait);
+        }
+    }
+
+    /** Returns how long the look-up must wait before it starts its work. */
+    Duration admitLookUp(Token token, int keys) {
+        if (token.role() != Role.ANALYST) {
+            return Duration.ZERO;
+        }
+        double counted = Math.min(keys, MOST_COUNTED_KEYS);
+        double share = Math.min(1, NODES_WITH_WHOLE_LIMITS / Math.min(nodes.getAsInt(), MOST_SHARING_NODES));
+        long now = nanoTime.getAsLong();
+        Duration wait = of(token).keys.take(counted, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
+        if (wait.isPositive()) {
+            throw new Exceeded("look-ups", wait);
+        }
+        boolean prompt = of(token)
+                .prompt
+                .take(counted * counted, share * PROMPT_PER_DAY / SECONDS_PER_DAY, share * PROMPT_BURST, now)
+                .isZero();
+        double parts = 0;
+        for (int part = 0; part < WAIT_PARTS && !prompt; part++) {
+            parts += random.nextExponential();
+        }
+        return Duration.ofNanos(Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * Math.sqrt(counted)));
+    }
+
+    private Allowances of(Token token) {
+        return byName.computeIfAbsent(token.name(), _ -> {
+            long now = nanoTime.getAsLong();
+            return new Allowances(new Allowance(now), new Allowance(now), new Allowance(now));
+        });
+    }
+}

@@ -1,0 +1,73 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.env.Environment;
+import hushcount.server.read.KeyListBody;
+import hushcount.server.read.LookUps;
+import hushcount.server.read.Period;
+import hushcount.server.read.Release;
+import hushcount.server.read.Releases;
+import hushcount.server.read.Room;
+import hushcount.server.read.Timeline;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The limits are wired in. {@link TokenLimitsTest} has their arithmetic. */
+class RateLimitTest extends WithStagedNode {
+    @Test
+    void aTokenOverItsRateGets429WithRetryAfterAndOthersGoOn() throws Exception {
+        node.controller.tokens.add(Token.of("slow", Role.ANALYST, "slow").granted(Grant.USUAL.atRate(1)));
+        node.controller.announce();
+
+        StagedNode.Answer answer = node.send(node.request("slow", "/v1/catalogue"));
+        for (int read = 0; read < 1000 && answer.status() == 200; read++) {
+            answer = node.send(node.request("slow", "/v1/catalogue"));
+        }
+
+        assertThat(answer.refusal()).startsWith("429 The token is over its limit of 1 reads a second");
+        assertThat(answer.header("Retry-After")).isEqualTo("1");
+        assertThat(node.get("/v1/catalogue").status()).isEqualTo(200);
+    }
+
+    @Test
+    void everyKindOfLookUpCountsItsKeys() {
+        List<Integer> counted = new ArrayList<>();
+        Room room = new Room() {
+            @Override
+            public void reserve(long bytes) {}
+
+            @Override
+            public void reuse(long bytes) {}
+
+            @Override
+            public void takeTurn() {}
+
+            @Override
+            public void admitLookUp(int keys) {
+                counted.add(keys);
+            }
+        };
+        Release release = new Releases(Environment.SYSTEM, node.controller, node.controller).latest();
+        Period hour = Period.ofLength(60, release);
+        Timeline timeline = Timeline.stepping(release.view(), release.minute() - 5, release.minute(), 1, room);
+        KeyListBody two = KeyListBody.parse(
+                "{\"keys\":[{\"track\":\"a\"},{\"track\":\"b\"}]}".getBytes(StandardCharsets.UTF_8), List.of());
+        LookUps lookUps = new LookUps(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room);
+
+        lookUps.one(release, hour, Map.of("track", "a"));
+        lookUps.series(timeline, Map.of("track", "a"));
+        lookUps.many(release, null, two);
+        lookUps.series(timeline, two);
+        lookUps.movers(hour.shiftedBack(60), hour, two);
+
+        assertThat(counted).containsExactly(1, 1, 2, 2, 2);
+    }
+}

@@ -1,0 +1,110 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** On a clock of its own. */
+class TokenLimitsTest {
+    private static final Token ANALYST = Token.of("ada", Role.ANALYST, "a");
+    private static final long SECOND = Duration.ofSeconds(1).toNanos();
+    private static final long DAY = Duration.ofDays(1).toNanos();
+    /** What the privacy audit measured: a played key's extra work, and the standard deviation of a loaded node's answers. */
+    private static final double PLAYED_NANOS = 450;
+
+    private static final double JITTER_NANOS = 1_680_000;
+
+    private final AtomicLong now = new AtomicLong();
+    private int nodes = 3;
+    private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, new SplittableRandom(1));
+
+    /**
+     * The analyst asks every node for the same keys all day, as fast as she is let. Each answer's signal is the keys' extra work,
+     * and its noise the jitter or the random wait. Her best guess is right with the probability Φ(z / 2), so z = 0.7 is 64%, and 95%
+     * needs 3.3. Without limits, 100 keys reach that in 15,000 requests.
+     */
+    @ParameterizedTest
+    @CsvSource({"100, 3", "10, 3", "100, 48", "1, 48"})
+    void aWholeDayOfLookUpsDoesNotTellWhetherKeysWerePlayed(int keys, int nodes) {
+        this.nodes = nodes;
+        long prompt = 0;
+        DoubleSummaryStatistics waits = new DoubleSummaryStatistics();
+        double squares = 0;
+        while (now.get() < DAY) {
+            try {
+                double wait = limits.admitLookUp(ANALYST, keys).toNanos();
+                if (wait == 0) {
+                    prompt++;
+                } else {
+                    waits.accept(wait);
+                    squares += wait * wait;
+                }
+            } catch (TokenLimits.Exceeded limit) {
+                now.addAndGet(600 * SECOND);
+            }
+        }
+
+        double variance = squares / waits.getCount() - waits.getAverage() * waits.getAverage();
+        // A shift of a gamma distribution of shape 4 has the Fisher information 2 / variance.
+        double information = prompt / (JITTER_NANOS * JITTER_NANOS) + waits.getCount() * 2 / variance;
+        assertThat(keys * PLAYED_NANOS * Math.sqrt(nodes * information)).isLessThan(0.7);
+    }
+
+    @Test
+    void aDayOfOrdinaryUseIsNeverRefusedAndItsSingleLookUpsNeverWait() {
+        for (int minute = 0; minute < 1440; minute++, now.addAndGet(60 * SECOND)) {
+            // Two dashboards, with their rankings and charts.
+            for (int keys : new int[] {12, 1, 1, 1, 1, 12, 1, 1, 1, 1}) {
+                assertThat(limits.admitLookUp(ANALYST, keys)).isZero();
+            }
+        }
+        Token reports = Token.of("reports", Role.ANALYST, "b");
+        Duration waited = Duration.ZERO;
+        for (int second = 0; second < 86_400; second++, now.addAndGet(SECOND)) {
+            limits.admitRead(reports);
+            waited = waited.plus(limits.admitLookUp(reports, 250_000));
+        }
+        assertThat(waited.dividedBy(86_400)).isBetween(Duration.ofMillis(190), Duration.ofMillis(210));
+        assertThat(limits.admitLookUp(reports, 1)).isZero();
+    }
+
+    @Test
+    void aRefusalSaysHowLongToWaitAndSparesOtherTokensAndOperators() {
+        nodes = 1000;
+        TokenLimits.Exceeded refusal = catchThrowableOfType(TokenLimits.Exceeded.class, () -> {
+            for (int request = 0; request < 1000; request++) {
+                limits.admitLookUp(ANALYST, 100);
+                assertThat(limits.admitLookUp(Token.of("root", Role.OPERATOR, "c"), 100)).isZero();
+            }
+        });
+
+        assertThat(limits.admitLookUp(Token.of("bo", Role.ANALYST, "b"), 100)).isZero();
+        now.addAndGet((refusal.retryAfterSeconds() - 1) * SECOND);
+        assertThatThrownBy(() -> limits.admitLookUp(ANALYST, 100)).isInstanceOf(TokenLimits.Exceeded.class);
+        now.addAndGet(SECOND);
+        assertThat(limits.admitLookUp(ANALYST, 100)).isPositive();
+    }
+
+    @Test
+    void aTokensOwnRateAllowsFiveSecondsOfReadsAtOnce() {
+        Token slow = ANALYST.granted(Grant.USUAL.atRate(20));
+        for (int reads : new int[] {100, 20, 20}) {
+            for (int read = 0; read < reads; read++) {
+                limits.admitRead(slow);
+            }
+            assertThatThrownBy(() -> limits.admitRead(slow)).hasMessageContaining("20 reads a second");
+            now.addAndGet(SECOND);
+        }
+    }
+}
