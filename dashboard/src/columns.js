@@ -44,7 +44,7 @@ export function columnsOf(points, hourly) {
         [...points.keys()],
         bars(false),
         bars(true),
-        middles(({ yesterday }) => yesterday?.value),
+        points.map(({ yesterday }, minute) => (yesterday && inBar(minute) ? Math.max(0, yesterday.value) : null)),
         middles((point) => (point.today?.high === Infinity ? point.today.value : whiskered(point)?.high)),
         middles((point) => whiskered(point)?.low),
         points.map(() => null),

@@ -76,8 +76,10 @@ const valueAmong = (field, text, known) =>
 async function valueMeant(scene, largestRows, field, text) {
   const ofLargest = valueAmong(field, text, valuesIn(largestRows, field));
   if (ofLargest) return ofLargest;
-  const known = valuesIn(await search(scene, ""), field);
-  const listed = valueAmong(field, text, known) ?? valueAmong(field, text, valuesIn(await search(scene, text), field));
+  const listed =
+    valueAmong(field, text, valuesIn(await search(scene, text), field)) ??
+    valueAmong(field, text, valuesIn(await search(scene, ""), field));
+  const known = valuesIn(largestRows.length > 0 ? largestRows : await search(scene, ""), field);
   const country = countryOf(field, text);
   return listed ?? (country && speltLike(field, country, known));
 }

@@ -165,7 +165,7 @@ test("shows no number for an estimate that is left out", async () => {
   await page.reload();
   await shows(page, "#figures", /Estimate before capsUnknownsaturated: [\d,]+ or more/);
   await shows(page, "#figures", /after caps, saturated: [\d,]+ or more/);
-  await shows(page, "#legend", "Saturated (drawn after caps)");
+  await shows(page, "#legend", "Published count, after caps");
   await page.unrouteAll({ behavior: "wait" });
 });
 

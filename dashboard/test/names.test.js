@@ -45,12 +45,12 @@ test("takes a country by its name though some region is no code", async () => {
   await shows(page, "#exact-key", /track = "trk:1", region = "SE"/);
 });
 
-test("reads a region in lower case as it is typed", async () => {
+test("reads a region in lower case as it is typed only if it is listed so", async () => {
   const { page, lookUp } = await openLookUp(({ region }) => region === "US" || region === "FR");
   await lookUp("trk:2", "fr");
   await shows(page, "#exact-key", /track = "trk:2", region = "fr"/);
   await lookUp("trk:1", "se");
-  await shows(page, "#exact-key", /track = "trk:1", region = "se"/);
+  await shows(page, "#exact-key", /track = "trk:1", region = "SE"/);
   await lookUp("trk:1", "fr");
   await shows(page, "#exact-key", /track = "trk:1", region = "FR"/);
   await follow(page, "Look it up as typed");

@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.api.Failure;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.ITypeConverter;
 import hushcount.server.identity.Grant;
@@ -52,9 +53,13 @@ final class TokenCommand {
                     Duration life,
             @Option(names = "--rate", paramLabel = "N/s", converter = PerSecond.class, description = "An analyst's reads a second on each node (default: 1000/s).") @Nullable Integer rate)
             throws IOException {
+        Grant grant = Grant.USUAL.atRate(rate);
+        if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
+            throw Failure.misuse("--rate is for an analyst's token");
+        }
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires).granted(new Grant(rate))));
+        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires).granted(grant)));
         System.out.println(secret);
     }
 

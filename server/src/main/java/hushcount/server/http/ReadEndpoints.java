@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.row.PeriodStarts;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
@@ -150,7 +151,7 @@ final class ReadEndpoints {
         Timeline timeline = timeline(exchange, query);
         send(
                 exchange,
-                timeline.dated(lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields())),
+                PeriodStarts.addTo(lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields()), timeline),
                 format);
     }
 
@@ -158,7 +159,7 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per", "zone"));
         Timeline timeline = timeline(exchange, new Query(body.options()));
-        send(exchange, timeline.dated(lookUps(exchange, body, timeline.lastMinute()).series(timeline, body)), format);
+        send(exchange, PeriodStarts.addTo(lookUps(exchange, body, timeline.lastMinute()).series(timeline, body), timeline), format);
     }
 
     private Timeline timeline(Exchange exchange, Query query) {

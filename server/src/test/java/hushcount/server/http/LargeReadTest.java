@@ -48,7 +48,7 @@ class LargeReadTest extends WithStagedNode {
         var _ = Timeline.stepping(latest.view(), latest.minute() - 299, latest.minute(), 1, room);
         assertThat(reserved.getAndSet(0)).isGreaterThan(300 * 200);
         var _ = Timeline.per(
-                latest.view(), latest.minute() - 299, latest.minute(), new Cadence(1, Cadence.Unit.MINUTES), room);
+                latest.view(), latest.minute() - 299, latest.minute(), new Cadence(1, Cadence.Unit.MINUTES), LocalTimes.UTC.days(), room);
         assertThat(reserved.get()).isGreaterThan(300 * 200);
     }
 

@@ -21,7 +21,6 @@ public final class Timeline {
     private static final int BYTES_PER_POINT = 340;
 
     private static final int BYTES_PER_LOCAL_START = 128;
-    private static final Column PERIOD_START = new Column("period_start", Column.Type.TEXT);
 
     private final List<Stop> stops;
     /** Each period's start in local time, by its first minute. Empty in UTC, where a row's minute shows its date. */
@@ -101,17 +100,13 @@ public final class Timeline {
         }
     }
 
-    /** Puts each period's local start in front of its rows, since a day in New York ends on the next date in UTC. */
-    public Table dated(Table series) {
-        if (localStarts.isEmpty() || series.columns().contains(PERIOD_START)) {
-            return series;
-        }
-        int minute = series.columns().indexOf(RowLayout.MINUTE);
-        return new Table(
-                series.summary(),
-                Stream.concat(Stream.of(PERIOD_START), series.columns().stream()).toList(),
-                series.rows().map(cells -> Table.inFront(localStarts.floorEntry((Integer) cells[minute]).getValue(), cells)),
-                series.counted());
+    public boolean hasLocalPeriods() {
+        return !localStarts.isEmpty();
+    }
+
+    /** When the period that holds this minute starts, in local time. */
+    public String localStartOf(int minute) {
+        return localStarts.floorEntry(minute).getValue();
     }
 
     public int lastMinute() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param summary what JSON gives beside the rows
  */
 public record Table(Map<String, ?> summary, List<Column> columns, Stream<@Nullable Object[]> rows, Counted counted) {
-    static @Nullable Object[] inFront(Object first, @Nullable Object[] cells) {
+    public static @Nullable Object[] inFront(Object first, @Nullable Object[] cells) {
         @Nullable Object[] row = new Object[1 + cells.length];
         row[0] = first;
         System.arraycopy(cells, 0, row, 1, cells.length);

@@ -1,4 +1,4 @@
-package hushcount.server.read;
+package hushcount.server.read.release;
 
 import hushcount.formats.Minutes;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package hushcount.server.read;
+package hushcount.server.read.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,120 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An analyst's everyday commands, on one noise-free node that counts through two midnights: UTC's and New York's. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class AnalystsIT {
+    private static final String SETTINGS = """
+            privacy.epsilon = 1e7
+            rollups = [{key = ["track"], share = 0.1}, {key = ["track", "type"], share = 0.1}]
+            """;
+    private static final String CATALOGUE = """
+            track,title,artist,album,label,released
+            t1,Déjà Vu,Beyoncé,B’Day,Harbour,2006
+            t2,Don’t Stop,Ada,Low Tide,Rival,2026-03-05
+            t3,Secret,Ada,High Tide,Rival,2026-03-12
+            """;
+    private static final List<Instant> TIMES = Stream.of("05T23:58", "06T04:59", "06T05:00", "06T05:01")
+            .map(time -> Instant.parse("2026-03-" + time + ":00Z"))
+            .toList();
+
+    private LocalCluster cluster;
+    private Path work;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+        work = dir;
+        cluster = LocalCluster.builder(dir.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(TIMES.getFirst())
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        run("admin catalogue store", Files.writeString(dir.resolve("tracks.csv"), CATALOGUE)).ok();
+        for (int step = 0; step < 3; step++) {
+            Instant time = TIMES.get(step);
+            String events = "event_id,user,time,track,region,type\n" + plays(100 << step, time, "t1,US,play")
+                    + plays(30, time, "t1,DE,skip") + plays(50, time, "t2,US,play") + plays(40, time, "t3,US,play");
+            run("send", Files.writeString(dir.resolve("events.csv"), events)).ok();
+            cluster.setClock(TIMES.get(step + 1));
+        }
+        cluster.awaitPublished(TIMES.get(2));
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void daysAreLocalOnesFromALocalMidnightOrInAZone() {
+        for (String days : List.of(
+                "--from 2026-03-05T00:00:00-05:00",
+                "--from 2026-03-05 --zone America/New_York",
+                "--from 2026-03-05 --to 2026-03-06 --zone=-05:00 --sum")) {
+            assertThat(rows("get track=t1 region=US --per 1d " + days, "period_start", "change"))
+                    .containsExactly("2026-03-05T00:00:00-05:00 300", "2026-03-06T00:00:00-05:00 400");
+        }
+        assertThat(rows("get track=t1 region=US --per 1d --from 2026-03-05", "change")).containsExactly("100", "600");
+        assertThat(rows("top -n 1 --since 2026-03-06 --zone America/New_York", "change")).containsExactly("400");
+        run("get track=t1 --per 1d --zone Mars").isMisuse("not a zone");
+        run("get track=t1 --per 1d --from yesterday").isMisuse("not a time");
+    }
+
+    @Test
+    void aSearchTakesAnArtistAndATitleAsTheyAreTyped() {
+        assertThat(run("top --key track --search", "beyonce deja vu").ok()).contains("Déjà Vu").doesNotContain("Stop");
+        assertThat(run("top --key track --search", "don't stop").ok()).contains("Don’t Stop").doesNotContain("Vu");
+    }
+
+    @Test
+    void aCommandWaitsForItsTokensRate() {
+        String token = run("admin token create slow --role analyst --rate 1/s").ok().strip();
+
+        as(token, "export --from 2026-03-06T04:53:00Z --to 2026-03-06T05:00:00Z --out slow").ok();
+
+        assertThat(work.resolve("slow").toFile().list()).hasSize(8);
+        run("admin token create feed --role ingest --rate 1/s").isMisuse("analyst");
+    }
+
+    private static String plays(int listeners, Instant time, String key) {
+        return IntStream.range(0, listeners)
+                .mapToObj(user -> "1,%s%s%d,%s,%s\n".formatted(time, key.replace(',', '.'), user, time, key))
+                .collect(Collectors.joining());
+    }
+
+    private List<String> rows(String command, String... columns) {
+        return run(command + " --format json").json().required("rows").valueStream()
+                .map(row -> Stream.of(columns).map(name -> row.required(name).asString()).collect(Collectors.joining(" ")))
+                .toList();
+    }
+
+    private Cli.Run run(String command, Object... more) {
+        return Cli.in(work).run(Stream.of(command.split(" "), more, new Object[] {"--dir", cluster.directory()}).flatMap(Stream::of).toArray());
+    }
+
+    private Cli.Run as(String token, String command) {
+        return Cli.in(work)
+                .with("HUSHCOUNT_URL", cluster.urls().getFirst().toString())
+                .with("HUSHCOUNT_TOKEN", token)
+                .run((Object[]) command.split(" "));
+    }
+}
