@@ -344,3 +344,6 @@ It hid no loss. With real processes, 30 rows a release and two partitions, an ex
 That message did leave out that an empty topic needs `--from`. It now says so, and the case checks that too.
 The same reader looked for other dependence on order or speed, and found one: a case that waits only 10 s for Kafka could be the first to use transactions, whose log Kafka then has to create. The class now uses them once at its start.
 No second reader has checked these two additions.
+
+`MissedDeadlineTest` was the expected failure of [N10](bugs/N10.md). It asked padding alone to hide the difference, which no padding can, and is replaced by `TokenLimitsTest`.
+In `names.test.js`, the unlisted region `se` among regions in capitals is now read as `SE`: the test had pinned a case of [G10](bugs/G10.md). In `dashboard.test.js`, bars without estimates now have the legend "Published count, after caps" ([G12](bugs/G12.md)).

@@ -1,6 +1,6 @@
 # N10: a missed deadline can show on average whether keys were played
 
-**Found by** the privacy audit's timing measurements. It is open.
+**Found by** the privacy audit's timing measurements.
 
 **Measured.** One node on two cores of a shared 32-core machine at a load of about 50, with 20,000 played keys. A coin chose played or unplayed keys for each
 `POST /v1/counts`, for 100 s a row. The margins are of 99%.
@@ -19,4 +19,12 @@ somewhere as the work grows. Under a load that puts the work near that point, th
 **Considered, not built.** Deadlines that double for all callers after a miss give fewer such points, but not none, and one pause would slow every reader.
 Refusing a look-up that misses its deadline shows the same bit. Only work of exactly equal length closes it, which caches and the JVM do not allow.
 
-**Test.** `MissedDeadlineTest` shows it, and is expected to fail.
+**Fix.** Each analyst's token has [limits on look-ups](../../docs/privacy-audit.md#limits-on-look-ups), in `TokenLimits`. By calculation, a day of asking every node for 100 keys now gives a guess that is right 62% of the time. Before, 15,000 requests gave 95%.
+
+**A plain rate limit was not enough.** A program that reads its 100 keys every minute makes 1,440 requests a day, and the estimate for an attack begins at 1,800. No rate lies between them.
+So look-ups past a small budget are not refused, but wait for a random time, which makes each worth 42 times less. The rate limit can then be far above ordinary use.
+The wait comes before the deadline's rounding. After it, it would have to hide a step of 10 ms and not one of 45 µs.
+
+**Also considered.** Charging only the look-ups that miss their deadline would never slow a healthy node. But a rare miss tells more than a frequent one, by a factor that depends on the jitter's tail, so there was no bound to state.
+
+**Tests.** `TokenLimitsTest` plays a day of the attack and of ordinary use, and `RateLimitTest` checks that every kind of look-up is counted.
