@@ -33,6 +33,15 @@ public final class Times {
         }
     }
 
+    /** A time or a date that is only checked, for a node that needs its offset, or the date as a date. */
+    public static final class AsTyped implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            through(text, ZoneOffset.UTC);
+            return text;
+        }
+    }
+
     /** A time, or the last minute of a UTC date. */
     public static final class Through implements ITypeConverter<Instant> {
         @Override

@@ -78,6 +78,7 @@ public final class GetCommand implements Callable<Integer> {
 
     @Option(
             names = "--from",
+            converter = Times.AsTyped.class,
             paramLabel = "TIME",
             description = "A row for each published minute from this time or date.")
     @Nullable
@@ -141,10 +142,6 @@ public final class GetCommand implements Callable<Integer> {
         }
         if (against != null && since == null) {
             throw Failure.misuse("--against needs --since, such as --since 7d --against 7d");
-        }
-        if (from != null) {
-            // Only checked here. The node needs its offset, or the date as a date.
-            through(from);
         }
         Api api = connection.api(Role.ANALYST);
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
