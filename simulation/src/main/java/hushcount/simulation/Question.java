@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.read.release.LocalDays;
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
@@ -87,7 +88,7 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         release.view(),
                                         Math.max(first, minute - 20),
                                         minute,
-                                        new Cadence(1, Cadence.Unit.MINUTES),
+                                        new Cadence(1, Cadence.Unit.MINUTES), LocalDays.UTC,
                                         Room.UNLIMITED),
                                 key);
             case DOWNLOAD ->

@@ -1,11 +1,9 @@
 package hushcount.cli.admin;
 
 import hushcount.cli.api.Failure;
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
-import hushcount.server.identity.Grant;
 import hushcount.cli.api.Table;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import java.io.IOException;
@@ -16,9 +14,11 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "token", header = "Create, list and revoke tokens.")
@@ -51,7 +51,13 @@ final class TokenCommand {
             @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d (default: never).")
                     @Nullable
                     Duration life,
-            @Option(names = "--rate", paramLabel = "N/s", converter = PerSecond.class, description = "An analyst's reads a second on each node (default: 1000/s).") @Nullable Integer rate)
+            @Option(
+                            names = "--rate",
+                            paramLabel = "N/s",
+                            converter = PerSecond.class,
+                            description = "An analyst's reads a second on each node (default: 1000/s).")
+                    @Nullable
+                    Integer rate)
             throws IOException {
         Grant grant = Grant.USUAL.atRate(rate);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
@@ -59,7 +65,8 @@ final class TokenCommand {
         }
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires).granted(grant)));
+        admin.request(new AdminRequest.CreateToken(
+                Token.of(name, role, secret).expiringAt(expires).granted(grant)));
         System.out.println(secret);
     }
 

@@ -52,7 +52,9 @@ public final class Times {
 
     /** A time, or the last minute of a date in that zone. */
     public static Instant through(String text, ZoneId zone) {
-        return isDate(text) ? day(text).plusDays(1).atStartOfDay(zone).minusMinutes(1).toInstant() : instant(text);
+        return isDate(text)
+                ? day(text).plusDays(1).atStartOfDay(zone).minusMinutes(1).toInstant()
+                : instant(text);
     }
 
     private static boolean isDate(String text) {

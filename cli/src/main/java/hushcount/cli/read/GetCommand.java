@@ -1,7 +1,5 @@
 package hushcount.cli.read;
 
-import java.time.ZoneOffset;
-import java.time.ZoneId;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
@@ -11,6 +9,8 @@ import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,7 +102,10 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     String per;
 
-    @Option(names = "--zone", paramLabel = "ZONE", description = ZONE + " With --per, the default is the offset of --from.")
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = ZONE + " With --per, the default is the offset of --from.")
     @Nullable
     ZoneId zone;
 

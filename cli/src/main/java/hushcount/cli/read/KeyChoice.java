@@ -23,7 +23,8 @@ final class KeyChoice {
     @Option(
             names = "--search",
             paramLabel = "TEXT",
-            description = "Only keys with all of these words in their fields, title, artist, album or label, whatever the case and accents.")
+            description =
+                    "Only keys with all of these words in their fields, title, artist, album or label, whatever the case and accents.")
     @Nullable
     String search;
 

@@ -1,9 +1,9 @@
 package hushcount.cli.read;
 
-import java.time.ZoneId;
 import hushcount.cli.api.Connection;
 import hushcount.server.identity.Role;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,7 +67,8 @@ public final class TopCommand implements Callable<Integer> {
         Question question = keys.question()
                 .with("n", n)
                 .with("minute", minute)
-                .with("since", since).with("zone", zone)
+                .with("since", since)
+                .with("zone", zone)
                 .with("group_by", groupBy);
         display.print(connection.api(Role.ANALYST), since == null ? "/v1/top" : "/v1/risers", question);
         return 0;

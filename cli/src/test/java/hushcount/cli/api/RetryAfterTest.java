@@ -27,7 +27,10 @@ class RetryAfterTest {
         try {
             URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
 
-            assertThat(new Api(Api.plainHttpClient(), List.of(url), "token").read("/v1/top").status()).isEqualTo(200);
+            assertThat(new Api(Api.plainHttpClient(), List.of(url), "token")
+                            .read("/v1/top")
+                            .status())
+                    .isEqualTo(200);
             assertThat(Duration.ofNanos(askedAt.get(1) - askedAt.get(0))).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
         } finally {
             node.stop(0);

@@ -48,7 +48,8 @@ class AnalystsIT {
                 .testClock(TIMES.getFirst())
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
-        run("admin catalogue store", Files.writeString(dir.resolve("tracks.csv"), CATALOGUE)).ok();
+        run("admin catalogue store", Files.writeString(dir.resolve("tracks.csv"), CATALOGUE))
+                .ok();
         for (int step = 0; step < 3; step++) {
             Instant time = TIMES.get(step);
             String events = "event_id,user,time,track,region,type\n" + plays(100 << step, time, "t1,US,play")
@@ -73,23 +74,31 @@ class AnalystsIT {
             assertThat(rows("get track=t1 region=US --per 1d " + days, "period_start", "change"))
                     .containsExactly("2026-03-05T00:00:00-05:00 300", "2026-03-06T00:00:00-05:00 400");
         }
-        assertThat(rows("get track=t1 region=US --per 1d --from 2026-03-05", "change")).containsExactly("100", "600");
-        assertThat(rows("top -n 1 --since 2026-03-06 --zone America/New_York", "change")).containsExactly("400");
+        assertThat(rows("get track=t1 region=US --per 1d --from 2026-03-05", "change"))
+                .containsExactly("100", "600");
+        assertThat(rows("top -n 1 --since 2026-03-06 --zone America/New_York", "change"))
+                .containsExactly("400");
         run("get track=t1 --per 1d --zone Mars").isMisuse("not a zone");
         run("get track=t1 --per 1d --from yesterday").isMisuse("not a time");
     }
 
     @Test
     void aSearchTakesAnArtistAndATitleAsTheyAreTyped() {
-        assertThat(run("top --key track --search", "beyonce deja vu").ok()).contains("Déjà Vu").doesNotContain("Stop");
-        assertThat(run("top --key track --search", "don't stop").ok()).contains("Don’t Stop").doesNotContain("Vu");
+        assertThat(run("top --key track --search", "beyonce deja vu").ok())
+                .contains("Déjà Vu")
+                .doesNotContain("Stop");
+        assertThat(run("top --key track --search", "don't stop").ok())
+                .contains("Don’t Stop")
+                .doesNotContain("Vu");
     }
 
     @Test
     void aCommandWaitsForItsTokensRate() {
-        String token = run("admin token create slow --role analyst --rate 1/s").ok().strip();
+        String token =
+                run("admin token create slow --role analyst --rate 1/s").ok().strip();
 
-        as(token, "export --from 2026-03-06T04:53:00Z --to 2026-03-06T05:00:00Z --out slow").ok();
+        as(token, "export --from 2026-03-06T04:53:00Z --to 2026-03-06T05:00:00Z --out slow")
+                .ok();
 
         assertThat(work.resolve("slow").toFile().list()).hasSize(8);
         run("admin token create feed --role ingest --rate 1/s").isMisuse("analyst");
@@ -102,13 +111,21 @@ class AnalystsIT {
     }
 
     private List<String> rows(String command, String... columns) {
-        return run(command + " --format json").json().required("rows").valueStream()
-                .map(row -> Stream.of(columns).map(name -> row.required(name).asString()).collect(Collectors.joining(" ")))
+        return run(command + " --format json")
+                .json()
+                .required("rows")
+                .valueStream()
+                .map(row -> Stream.of(columns)
+                        .map(name -> row.required(name).asString())
+                        .collect(Collectors.joining(" ")))
                 .toList();
     }
 
     private Cli.Run run(String command, Object... more) {
-        return Cli.in(work).run(Stream.of(command.split(" "), more, new Object[] {"--dir", cluster.directory()}).flatMap(Stream::of).toArray());
+        return Cli.in(work)
+                .run(Stream.of(command.split(" "), more, new Object[] {"--dir", cluster.directory()})
+                        .flatMap(Stream::of)
+                        .toArray());
     }
 
     private Cli.Run as(String token, String command) {

@@ -1,10 +1,10 @@
 package hushcount.server.http;
 
-import java.time.Duration;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpHeader;

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import java.security.SecureRandom;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.admin.ControllerClient;
@@ -16,6 +15,7 @@ import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +98,10 @@ public final class HttpApi implements AutoCloseable {
                 connections,
                 lanes,
                 new Tokens(views, releases, controller, health),
-                new TokenLimits(System::nanoTime, () -> releases.view().topology().roster().nodes().size(), new SecureRandom()),
+                new TokenLimits(
+                        System::nanoTime,
+                        () -> releases.view().topology().roster().nodes().size(),
+                        new SecureRandom()),
                 config.genesis().onTestClock(),
                 registry);
         QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the times of a request. A plain date means that day in the request's zone. */
 record LocalTimes(LocalDays days) {
-    static final LocalTimes UTC = new LocalTimes(new LocalDays(ZoneOffset.UTC));
+    static final LocalTimes UTC = new LocalTimes(LocalDays.UTC);
 
     private static final String LATEST = "latest";
     private static final Pattern DAY = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");

@@ -194,8 +194,8 @@ final class OperatorEndpoints {
             if (members.has("now")) {
                 members.put(
                         "now",
-                        Instant.ofEpochMilli(
-                                        LocalTimes.millis("now", members.path("now").asString("")))
+                        Instant.ofEpochMilli(LocalTimes.millis(
+                                        "now", members.path("now").asString("")))
                                 .toString());
             }
             // Settings and tokens have optional members, and check the others themselves.

@@ -1,14 +1,10 @@
 package hushcount.server.http;
 
 import hushcount.formats.Minutes;
-import hushcount.formats.input.Rfc3339;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.Selection;
 import hushcount.server.read.release.Cadence;
-import hushcount.server.read.release.Period;
-import hushcount.server.read.release.Release;
-import hushcount.server.read.release.Releases;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.read.row.PeriodStarts;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
@@ -18,6 +17,7 @@ import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Timeline;
+import hushcount.server.read.row.PeriodStarts;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.RealTime;
@@ -151,7 +151,10 @@ final class ReadEndpoints {
         Timeline timeline = timeline(exchange, query);
         send(
                 exchange,
-                PeriodStarts.addTo(lookUps(exchange, catalogues.current(), timeline.lastMinute()).series(timeline, query.fields()), timeline),
+                PeriodStarts.addTo(
+                        lookUps(exchange, catalogues.current(), timeline.lastMinute())
+                                .series(timeline, query.fields()),
+                        timeline),
                 format);
     }
 
@@ -159,7 +162,11 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per", "zone"));
         Timeline timeline = timeline(exchange, new Query(body.options()));
-        send(exchange, PeriodStarts.addTo(lookUps(exchange, body, timeline.lastMinute()).series(timeline, body), timeline), format);
+        send(
+                exchange,
+                PeriodStarts.addTo(
+                        lookUps(exchange, body, timeline.lastMinute()).series(timeline, body), timeline),
+                format);
     }
 
     private Timeline timeline(Exchange exchange, Query query) {

@@ -51,7 +51,8 @@ final class ReleaseStream {
     private void stream(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         int from = Objects.requireNonNullElseGet(
-                LocalTimes.UTC.from(query.option("from"), releases), () -> releases.freshView().progress().nextMinute());
+                LocalTimes.UTC.from(query.option("from"), releases),
+                () -> releases.freshView().progress().nextMinute());
         int to = Objects.requireNonNullElse(LocalTimes.UTC.to(query.option("to"), releases), Integer.MAX_VALUE);
         Selection selection = query.flag("rows") ? query.selection() : null;
         if (selection == null) {

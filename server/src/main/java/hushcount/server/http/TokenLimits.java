@@ -50,7 +50,8 @@ final class TokenLimits {
         private final long seconds;
 
         private Exceeded(String limit, Duration wait) {
-            super("The token is over its limit of %s on this node. Ask again in %d s.".formatted(limit, secondsOf(wait)));
+            super("The token is over its limit of %s on this node. Ask again in %d s."
+                    .formatted(limit, secondsOf(wait)));
             seconds = secondsOf(wait);
         }
 

@@ -123,7 +123,9 @@ public final class LookUps {
         Stream<@Nullable Object[]> sums(FigureColumns figures) {
             return IntStream.range(0, stops.size() * groups.size()).mapToObj(row -> {
                 int stop = row / groups.size();
-                return Table.inFront(stops.get(stop).release().minute(), LookUps.sums(readings, figures, stop, groups.get(row % groups.size())));
+                return Table.inFront(
+                        stops.get(stop).release().minute(),
+                        LookUps.sums(readings, figures, stop, groups.get(row % groups.size())));
             });
         }
     }
@@ -154,7 +156,8 @@ public final class LookUps {
         Movers movers = new Movers(earlier, period);
         KeyList keys = body.keysOf(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
-        Readings readings = new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
+        Readings readings =
+                new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
         return withDetails(movers.rank(readings, keys, body.groupBy()));
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.release.LocalDays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -48,7 +49,12 @@ class LargeReadTest extends WithStagedNode {
         var _ = Timeline.stepping(latest.view(), latest.minute() - 299, latest.minute(), 1, room);
         assertThat(reserved.getAndSet(0)).isGreaterThan(300 * 200);
         var _ = Timeline.per(
-                latest.view(), latest.minute() - 299, latest.minute(), new Cadence(1, Cadence.Unit.MINUTES), LocalTimes.UTC.days(), room);
+                latest.view(),
+                latest.minute() - 299,
+                latest.minute(),
+                new Cadence(1, Cadence.Unit.MINUTES),
+                LocalDays.UTC,
+                room);
         assertThat(reserved.get()).isGreaterThan(300 * 200);
     }
 

@@ -9,7 +9,10 @@ import tools.jackson.databind.JsonNode;
 /** The cluster runs from 18:00 on 5 March to just after midnight in New York, and its counts start again at 19:00 there. */
 class LocalDaysTest extends WithStagedNode {
     private long countAt(String minute) throws Exception {
-        return node.get("/v1/counts?minute=" + minute + "&" + HIT).json().required("count").asLong();
+        return node.get("/v1/counts?minute=" + minute + "&" + HIT)
+                .json()
+                .required("count")
+                .asLong();
     }
 
     @Test
@@ -24,7 +27,9 @@ class LocalDaysTest extends WithStagedNode {
                 node.get("/v1/series?per=1d&from=2026-03-05&zone=America/New_York&" + HIT),
                 node.get("/v1/series?per=1d&from=2026-03-05T05:00:00Z&to=2026-03-06&zone=-05:00&" + HIT),
                 node.ask("/v1/series", "{'per':'1d','from':'2026-03-05T00:00:00-05:00'," + keys + "}"),
-                node.ask("/v1/series", "{'per':'1d','from':'2026-03-05','zone':'EST5EDT','group_by':[]," + keys + "}"))) {
+                node.ask(
+                        "/v1/series",
+                        "{'per':'1d','from':'2026-03-05','zone':'EST5EDT','group_by':[]," + keys + "}"))) {
             assertThat(periods(answer)).containsExactly(fifth, sixth);
         }
         assertThat(periods(node.get("/v1/series?per=1d&day=2026-03-05&zone=America/New_York&" + HIT)))
@@ -36,7 +41,8 @@ class LocalDaysTest extends WithStagedNode {
         assertThat(List.of(
                         node.get("/v1/counts?" + day + HIT).json(),
                         node.get("/v1/risers?" + day + HIT).json().at("/rows/0"),
-                        node.lookUp("{'since':'2026-03-05','minute':'2026-03-05','zone':'America/New_York'," + keys + "}")
+                        node.lookUp("{'since':'2026-03-05','minute':'2026-03-05','zone':'America/New_York'," + keys
+                                        + "}")
                                 .json()
                                 .required("sum")))
                 .allSatisfy(row -> assertThat(fifth).endsWith(" " + row.required("change")));
@@ -48,7 +54,8 @@ class LocalDaysTest extends WithStagedNode {
                 .containsExactly("2026-03-06T00:00:00+09:00 " + (countAt("2026-03-05") + countAt("latest")));
         JsonNode inUtc = node.get("/v1/series?per=1d&from=2026-03-05&" + HIT).json();
         assertThat(inUtc.findValues("period_start")).isEmpty();
-        assertThat(node.get("/v1/series?per=1d&from=2026-03-05T00:00:00-05:00&zone=UTC&" + HIT).json())
+        assertThat(node.get("/v1/series?per=1d&from=2026-03-05T00:00:00-05:00&zone=UTC&" + HIT)
+                        .json())
                 .isEqualTo(inUtc);
         assertThat(node.get("/v1/series?per=1d&zone=New+York&" + HIT).refusal()).startsWith("400 zone must be");
     }

@@ -2,13 +2,13 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
-import hushcount.env.Environment;
-import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.LookUps;
+import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;

@@ -85,7 +85,8 @@ class TokenLimitsTest {
         TokenLimits.Exceeded refusal = catchThrowableOfType(TokenLimits.Exceeded.class, () -> {
             for (int request = 0; request < 1000; request++) {
                 limits.admitLookUp(ANALYST, 100);
-                assertThat(limits.admitLookUp(Token.of("root", Role.OPERATOR, "c"), 100)).isZero();
+                assertThat(limits.admitLookUp(Token.of("root", Role.OPERATOR, "c"), 100))
+                        .isZero();
             }
         });
 

@@ -1,10 +1,10 @@
 package hushcount.server.counter.query;
 
-import java.util.stream.Stream;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Chooses among listed keys.
@@ -28,7 +28,13 @@ public record KeyFilter(
         fields = Map.copyOf(fields);
     }
 
-    public KeyFilter(int keyIndex, Map<Integer, String> fields, String search, String catalogue, int itemField, Map<String, String> details) {
+    public KeyFilter(
+            int keyIndex,
+            Map<Integer, String> fields,
+            String search,
+            String catalogue,
+            int itemField,
+            Map<String, String> details) {
         this(keyIndex, fields, new Search(search), catalogue, itemField, details);
     }
 
@@ -67,6 +73,10 @@ public record KeyFilter(
         boolean fits = rows.isEmpty()
                 ? details.values().stream().allMatch(String::isEmpty)
                 : rows.stream().anyMatch(row -> row.has(details));
-        return fits && (found || words.isFoundIn(Stream.concat(values.stream(), rows.stream().flatMap(Catalogue.Row::names)).toList()));
+        return fits
+                && (found
+                        || words.isFoundIn(
+                                Stream.concat(values.stream(), rows.stream().flatMap(Catalogue.Row::names))
+                                        .toList()));
     }
 }

@@ -49,11 +49,12 @@ public record Cadence(int amount, Unit unit) {
             return start;
         }
         LocalDate date = days.dateOf(minute);
-        return days.firstMinuteOf(switch (unit) {
-            case MINUTES -> date;
-            case WEEKS -> date.with(DayOfWeek.MONDAY);
-            case MONTHS -> date.withDayOfMonth(1);
-        });
+        return days.firstMinuteOf(
+                switch (unit) {
+                    case MINUTES -> date;
+                    case WEEKS -> date.with(DayOfWeek.MONDAY);
+                    case MONTHS -> date.withDayOfMonth(1);
+                });
     }
 
     /** The first minute of the period after the one that starts at this one. */
@@ -66,7 +67,8 @@ public record Cadence(int amount, Unit unit) {
             return next;
         }
         LocalDate date = days.dateOf(start);
-        return days.firstMinuteOf(unit == Unit.MONTHS ? date.plusMonths(amount) : date.plusDays(leastMinutes() / Minutes.PER_DAY));
+        return days.firstMinuteOf(
+                unit == Unit.MONTHS ? date.plusMonths(amount) : date.plusDays(leastMinutes() / Minutes.PER_DAY));
     }
 
     private boolean dividesDay() {

@@ -9,6 +9,8 @@ import java.time.format.DateTimeFormatter;
 
 /** The calendar of one time zone, over minutes since the epoch. A day has 23 or 25 hours when the clocks change. */
 public record LocalDays(ZoneId zone) {
+    public static final LocalDays UTC = new LocalDays(ZoneOffset.UTC);
+
     public int firstMinuteOf(LocalDate date) {
         return Minutes.of(date.atStartOfDay(zone).toInstant().toEpochMilli());
     }

@@ -1,16 +1,14 @@
 package hushcount.server.read.release;
 
-import hushcount.formats.output.Column;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor} its last minute. */
 public final class Timeline {
