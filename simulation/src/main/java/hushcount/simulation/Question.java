@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.read.release.LocalDays;
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
@@ -10,6 +9,7 @@ import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Cadence;
+import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
@@ -88,7 +88,8 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         release.view(),
                                         Math.max(first, minute - 20),
                                         minute,
-                                        new Cadence(1, Cadence.Unit.MINUTES), LocalDays.UTC,
+                                        new Cadence(1, Cadence.Unit.MINUTES),
+                                        LocalDays.UTC,
                                         Room.UNLIMITED),
                                 key);
             case DOWNLOAD ->

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.read.release.LocalDays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -11,6 +10,7 @@ import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
 import hushcount.server.read.release.Cadence;
+import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
