@@ -13,16 +13,16 @@ import java.util.List;
  */
 public final class Tree {
     public static final int MINUTES = 1440;
-    static final int LEVELS = 12;
-    static final int LEAVES = 1 << (LEVELS - 1);
+    public static final int LEVELS = 12;
+    public static final int LEAVES = 1 << (LEVELS - 1);
 
     /** At the end of each span of this many minutes, the levels within the span add no noise. */
-    static final int ANCHOR_SPAN = 32;
+    public static final int ANCHOR_SPAN = 32;
 
     private Tree() {}
 
     /** The node of this level that lies above the minute. */
-    static int node(int level, int minute) {
+    public static int node(int level, int minute) {
         return level == 0 ? 0 : (LEAVES + minute) >> (LEVELS - level);
     }
 
@@ -37,12 +37,12 @@ public final class Tree {
     }
 
     /** The weight of that node's standard Gaussian in the minute's noise, for a multiplier and sensitivity of 1. */
-    static double weight(List<Double> shares, int level, int minute) {
+    public static double weight(List<Double> shares, int level, int minute) {
         return coefficient(level, minute) / Math.sqrt(shares.get(level));
     }
 
     /** The shares that make the day's mean squared error least, with the levels within an anchor span weighted. */
-    static List<Double> bestShares(double fineWeight) {
+    public static List<Double> bestShares(double fineWeight) {
         double[] error = new double[LEVELS];
         for (int level = 0; level < LEVELS; level++) {
             for (int minute = 0; minute < MINUTES; minute++) {
@@ -60,7 +60,7 @@ public final class Tree {
     }
 
     /** The covariance of two minutes' noise, for a multiplier and sensitivity of 1. */
-    static double covariance(List<Double> shares, int first, int second) {
+    public static double covariance(List<Double> shares, int first, int second) {
         double sum = 0;
         for (int level = 0; level < LEVELS && node(level, first) == node(level, second); level++) {
             sum += weight(shares, level, first) * weight(shares, level, second);
@@ -68,16 +68,11 @@ public final class Tree {
         return sum;
     }
 
-    /** The deepest level whose node lies above both minutes, or {@link #LEVELS} if they are the same minute. */
-    static int partingLevel(int first, int second) {
-        return LEVELS - (Integer.SIZE - Integer.numberOfLeadingZeros(first ^ second));
-    }
-
-    /** The inner product of two events' measurements: they agree above the level where they part, and differ at it. */
+    /**
+     * The inner product of the measurements of two events in different minutes. They part on the deepest level whose node
+     * lies above both, so they agree above that level and differ on it.
+     */
     static double overlap(List<Double> shares, int partingLevel) {
-        if (partingLevel == LEVELS) {
-            return 1;
-        }
         double sum = -shares.get(partingLevel);
         for (int level = 0; level < partingLevel; level++) {
             sum += shares.get(level);

@@ -1,7 +1,9 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import java.io.IOException;
@@ -12,15 +14,27 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "token", header = "Create, list and revoke tokens.")
 final class TokenCommand {
     @ParentCommand
     AdminCommand admin = new AdminCommand();
+
+    static final class PerSecond implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (!text.matches("[1-9][0-9]{0,6}(/s)?")) {
+                throw new TypeConversionException("'" + text + "' is not a number of reads a second, such as 20/s");
+            }
+            return Integer.valueOf(text.replace("/s", ""));
+        }
+    }
 
     @Command(
             name = "create",
@@ -36,11 +50,23 @@ final class TokenCommand {
                     Role role,
             @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d (default: never).")
                     @Nullable
-                    Duration life)
+                    Duration life,
+            @Option(
+                            names = "--rate",
+                            paramLabel = "N/s",
+                            converter = PerSecond.class,
+                            description = "An analyst's reads a second on each node (default: 1000/s).")
+                    @Nullable
+                    Integer rate)
             throws IOException {
+        Grant grant = Grant.USUAL.atRate(rate);
+        if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
+            throw Failure.misuse("--rate is for an analyst's token");
+        }
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires)));
+        admin.request(new AdminRequest.CreateToken(
+                Token.of(name, role, secret).expiringAt(expires).granted(grant)));
         System.out.println(secret);
     }
 

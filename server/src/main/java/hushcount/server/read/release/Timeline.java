@@ -5,7 +5,10 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor} its last minute. */
 public final class Timeline {
@@ -15,7 +18,11 @@ public final class Timeline {
     /** A stop with its period, and what a read makes for it before it knows how much more it needs. */
     private static final int BYTES_PER_POINT = 340;
 
+    private static final int BYTES_PER_LOCAL_START = 128;
+
     private final List<Stop> stops;
+    /** Each period's start in local time, by its first minute. Empty in UTC, where a row's minute shows its date. */
+    private final NavigableMap<Integer, String> localStarts;
 
     /** The published minutes among {@code from}, {@code from + step} and so on up to {@code to}. */
     public static Timeline stepping(View view, int from, int to, int step, Room room) {
@@ -29,23 +36,28 @@ public final class Timeline {
                 Releases.requireKnown(view, minute);
             }
         }
-        return new Timeline(view, from, stops);
+        return new Timeline(view, from, stops, Collections.emptyNavigableMap());
     }
 
     /** The end of each period from the one that holds {@code from}. The last ends at {@code to} or the newest release. */
-    public static Timeline per(View view, int from, int to, Cadence cadence, Room room) {
+    public static Timeline per(View view, int from, int to, Cadence cadence, LocalDays days, Room room) {
         makeRoom(view, from, to, cadence.leastMinutes(), room);
         List<Stop> stops = new ArrayList<>();
-        for (int start = cadence.startOf(from); start <= to; start = cadence.after(start)) {
-            int length = cadence.after(start) - start;
+        NavigableMap<Integer, String> localStarts = new TreeMap<>();
+        for (int start = cadence.startOf(from, days), length; start <= to; start += length) {
+            length = cadence.after(start, days) - start;
+            if (!days.isUtc()) {
+                room.reserve(BYTES_PER_LOCAL_START);
+                localStarts.put(start, days.format(start));
+            }
             Period.published(view, start, Math.min(to, start + length - 1), length)
                     .filter(period -> period.end().minute() >= from)
                     .ifPresent(period -> stops.add(new Stop(period)));
         }
-        return new Timeline(view, from, stops);
+        return new Timeline(view, from, stops, localStarts);
     }
 
-    private Timeline(View view, int from, List<Stop> stops) {
+    private Timeline(View view, int from, List<Stop> stops, NavigableMap<Integer, String> localStarts) {
         if (stops.isEmpty()) {
             throw new Refusal(
                     404,
@@ -54,6 +66,7 @@ public final class Timeline {
                             : "No minute of that range is published.");
         }
         this.stops = stops;
+        this.localStarts = localStarts;
     }
 
     private static void makeRoom(View view, int from, int to, int step, Room room) {
@@ -83,6 +96,15 @@ public final class Timeline {
                     413,
                     "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
         }
+    }
+
+    public boolean hasLocalPeriods() {
+        return !localStarts.isEmpty();
+    }
+
+    /** When the period that holds this minute starts, in local time. */
+    public String localStartOf(int minute) {
+        return localStarts.floorEntry(minute).getValue();
     }
 
     public int lastMinute() {
