@@ -347,3 +347,14 @@ No second reader has checked these two additions.
 
 `MissedDeadlineTest` was the expected failure of [N10](bugs/N10.md). It asked padding alone to hide the difference, which no padding can, and is replaced by `TokenLimitsTest`.
 In `names.test.js`, the unlisted region `se` among regions in capitals is now read as `SE`: the test had pinned a case of [G10](bugs/G10.md). In `dashboard.test.js`, bars without estimates now have the legend "Published count, after caps" ([G12](bugs/G12.md)).
+
+## Files, pipes and connectors in 4.0.0
+
+No second reader has checked these.
+
+| Test | Change | Why |
+|---|---|---|
+| `OpenPipeTest.aStrayQuoteCostsOnlyItsLine` | **Narrower:** it gives `--one-line-rows`. | It and the known bug's test asked opposite things of the same bytes ([R6](bugs/R6.md)). The latter moved to `PausedPipeTest`, where it passes and waits for no clock. |
+| `MisleadingInputTest.aTypedKeyIsRefusedWhereItIsProbablyMistyped` | Its padded keys moved to `KeyRecordsTest`, and are read. | [G9](bugs/G9.md) |
+| `CatalogueTest.aBadCatalogueIsRefusedWithItsCauseAndTheOldOneStays` | The artist that is refused is an object, and no longer an array. | [G4](bugs/G4.md) |
+| `ConnectorIT.soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan` | It is no longer expected to fail, and waits until Kafka has dropped the offsets. | That is the case which it is about, and it had reached it by chance ([L103](bugs/L103.md)). |

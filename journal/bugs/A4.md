@@ -26,8 +26,11 @@ So a joined file of other columns without records is refused too. **Test:** `aRa
 The same model joined a file with semicolons to one of a single column, and its header was read as a key. Such a line is now refused, unless it is in quotes.
 **Test:** `aHeaderWithAnotherSeparatorAfterAFileOfOneColumnIsRefused`.
 
-## Still open: one field, spelled in another case
+## One field, spelled in another case
 
 Under `track,title`, the joined header `Name,Track` is read as the key `Name`. A first fix took any cell that spells the only field for a sign of a header. A model that tested it showed that this refused
-an ordinary export with the records `t1,Video` and `t2,Track`, and misread ids such as `Track|Live`. It was undone: those two rows and that header cannot be told apart, and the export is far commoner.
-**Tests:** `recordsOfOneFieldMayHoldItsName`. `aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey` is expected to fail.
+an ordinary export with the records `t1,Video` and `t2,Track`, and misread ids such as `Track|Live`. It was undone.
+
+The second fix looks at the row's key as well. A row with a cell that spells a key's column is a record if it is the file's first, if its key is no word (it has digits or a colon, as ids do), or if the row before it has the same cell. One such row clears all with that cell in that column.
+A row that nothing has cleared by the file's end refuses the file, by its line. That covers `Country,Track` after `track,region` too. The cost is a refusal of a file whose keys are plain words, and in which a few scattered records have the cell `Track`.
+**Tests:** `aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey`, `norIsOneThatNamesOneOfTwoFields`, `aRowWhoseKeyIsAnIdIsARecordThoughItAloneSpellsTheField` and `recordsOfOneFieldMayHoldItsName`.

@@ -8,7 +8,7 @@
 
 **Fix.** A new topic is read from 0, and a cut log from the cut, so that a gap shows. The topic's id is checked before a missing or invalid offset is mended, or the old topic's offset could report the gap twice.
 
-**What is left.** Kafka drops a group's offsets with the topic. If no member runs then, nothing tells the group from a new one. `soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan` is expected to fail.
+**While no member ran.** Kafka drops a group's offsets with the topic. The cluster's bookmark ([G3](G3.md)) has the old topic's id, so the group is owed the new one from 0. `soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan` tests it.
 
 **Cost.** A member that notices the change late may report as a gap what another has read, and Kafka has deleted since.
 

@@ -15,8 +15,9 @@ The topic does not say where a lost row was, so no repair from it is exact.
 it reads every partition's end (`TopicTail`). If they differ, or a transaction is still open, it writes nothing, names the partitions and asks for a new topic.
 If all have lost the same whole releases, a running export fails and the next run sends them again. A header on each marker gives the number of partitions, which tells an emptied one from an added one.
 
-**What is left.** A partition whose markers have all expired is not checked. While the last markers are a former version's, which have no header, an emptied partition looks like an added one if it is the highest and had no rows in the last release.
-In both, what is left of the topic looks like a sound one's. `TopicExportIT.aLossIsNoticedInAPartitionWhoseMarkersHaveExpired` and `anEmptiedPartitionIsNoticedAfterAFormerVersionsMarkers` show them, and are expected to fail.
+**Two cases that looked sound.** Retention deletes a partition's markers but keeps its end offset. So each marker has a second header with the offset that every partition has reached, and a shorter partition has lost records. That header grows with the square of the partitions: about 0.1 MB a release for 120, by estimate.
+The markers of 2.0.0 have neither header, and an emptied partition after them cannot be told from an added one. The export now stops there, and `--resume-at` is the operator's word that it was added.
+`TopicExportIT.aLossIsNoticedInAPartitionWhoseMarkersHaveExpired`, `aSoundPartitionWhoseMarkersHaveExpiredStopsNothing` and `anEmptiedPartitionIsNoticedAfterAFormerVersionsMarkers` test them.
 
 **Cost.** A topic whose partitions end differently, or that has lost a commit, has to be replaced. A start reads the end of every partition: with 120 it took 65 s, and takes 6 s now that a fetch waits 10 ms and not 500.
 

@@ -6,14 +6,13 @@
 
 **Cause.** The reader looked for the closing quote in the next 8 MiB, however long they took.
 
-**Fix.** A reader of a pipe has 5 s of patience for each row. After that, a quote whose lines look like rows is a stray one, as soon as the pipe
-pauses at a line's end. Files and HTTP bodies are read as before.
+**A first fix, taken out.** After 5 s, a quote whose lines looked like rows was taken for a stray one. A cell that holds forged rows was then read as events, if its writer paused at one of their line ends for that long.
 
-**Cost.** The rows after a stray quote wait 5 s. A cell that holds forged rows is read as rows if its writer stops at one of their line ends for that
-long.
+**No reader can have both.** While the pipe pauses, the bytes of a stray quote before sound rows, and of an unfinished cell with forged rows, can be the same. A reader
+that sends the first sends the second. One that refuses the lines so far must also refuse all that follow, since they may still be in the cell. Only the user knows whether the writer quotes its cells.
 
-**Why that stays.** While the pipe pauses, the bytes of a stray quote before sound rows, and of an unfinished cell with forged rows, can be the same. A reader
-that sends the first sends the second. One that waits holds up a live pipe for up to 8 MiB, until its rows are late. One that refuses the lines so far must also
-refuse all that follow, since they may still be in the cell. A stray quote is the commoner fault, and NDJSON has neither.
+**Fix.** A pipe is read exactly as a file is, so a pause costs time and never changes a row. After 5 s `send` names the line that it waits for. `--one-line-rows` says that no cell holds a line end, and a stray quote then costs only its line, at once.
 
-**Tests.** `OpenPipeTest.aStrayQuoteCostsOnlyItsLine`. `aCellWhoseWriterPausesInsideItIsNotReadAsRows` is expected to fail.
+**Cost.** Without that option, the rows after a stray quote wait for the next quote or 8 MiB, and may turn `late`. At SIGTERM they are in no total, as is all input that was not read.
+
+**Tests.** `PausedPipeTest`, and `OpenPipeTest.aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines`.
