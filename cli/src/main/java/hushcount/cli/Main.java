@@ -1,13 +1,12 @@
 package hushcount.cli;
 
-import java.nio.file.Path;
-import hushcount.cli.api.LocalPaths;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
 import hushcount.cli.admin.StatusCommand;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.LocalPaths;
 import hushcount.cli.api.StandardOutput;
 import hushcount.cli.api.Times;
 import hushcount.cli.demo.DemoCommand;
@@ -24,6 +23,7 @@ import hushcount.cli.setup.NodeCommand;
 import hushcount.wire.Program;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -110,7 +110,7 @@ public final class Main {
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
         return root.registerConverter(Path.class, LocalPaths::parse)
-.registerConverter(ZoneId.class, Times::zone)
+                .registerConverter(ZoneId.class, Times::zone)
                 .registerConverter(Instant.class, Times::instant)
                 .registerConverter(LocalDate.class, Times::day)
                 .registerConverter(Duration.class, Times::duration)
@@ -142,7 +142,8 @@ public final class Main {
                 .anyMatch(files -> files.isMultiValue() && files.auxiliaryTypes()[0] == Path.class);
         String message = String.valueOf(misuse.getMessage());
         return takesFiles && misuse instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption()
-                ? LocalPaths.refusalOfAddress(unmatched.getUnmatched().getFirst()).orElse(message)
+                ? LocalPaths.refusalOfAddress(unmatched.getUnmatched().getFirst())
+                        .orElse(message)
                 : message;
     }
 

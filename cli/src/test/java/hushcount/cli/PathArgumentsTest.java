@@ -28,7 +28,11 @@ class PathArgumentsTest {
         for (List<String> line : lines) {
             String[] args = line.toArray(String[]::new);
             assertThatThrownBy(() -> Main.commandLine(args).parseArgs(args), "%s", line)
-                    .isInstanceOfSatisfying(ParameterException.class, misuse -> assertThat(Main.describe(misuse)).as("%s", line).contains("is an address"));
+                    .isInstanceOfSatisfying(
+                            ParameterException.class,
+                            misuse -> assertThat(Main.describe(misuse))
+                                    .as("%s", line)
+                                    .contains("is an address"));
         }
     }
 
@@ -37,9 +41,10 @@ class PathArgumentsTest {
         for (ArgSpec argument : command.getCommandSpec().args()) {
             if (List.of(argument.auxiliaryTypes()).contains(Path.class)
                     || argument.paramLabel().matches(".*(FILE|DIR|FOLDER|PATH).*")) {
-                lines.add(argument instanceof OptionSpec option
-                        ? followedBy(words, option.longestName(), ADDRESS)
-                        : followedBy(words, ADDRESS));
+                lines.add(
+                        argument instanceof OptionSpec option
+                                ? followedBy(words, option.longestName(), ADDRESS)
+                                : followedBy(words, ADDRESS));
             }
         }
         command.getSubcommands()

@@ -1,9 +1,9 @@
 package hushcount.client;
 
-import hushcount.wire.NodeUrls;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcException.Kind;
+import hushcount.wire.NodeUrls;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -14,6 +14,7 @@ public final class NodeUrls {
      */
     public static URI at(URI node, String path) {
         String authority = node.getRawAuthority().replaceFirst("\\.(?=(:[0-9]*)?$)", "");
-        return URI.create(node.getScheme() + "://" + authority + node.getRawPath().replaceFirst("/+$", "") + path);
+        return URI.create(
+                node.getScheme() + "://" + authority + node.getRawPath().replaceFirst("/+$", "") + path);
     }
 }

@@ -1,11 +1,11 @@
 package hushcount.cli.admin;
 
-import hushcount.server.catalogue.Catalogue;
-import hushcount.cli.api.Failure;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
+import hushcount.cli.api.Failure;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.Totals;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,11 +50,21 @@ final class CatalogueCommand {
                             description = "The file's name for a column, such as track=isrc or 'title=Track Name'.")
                     @Nullable
                     List<String> names,
-@Option(names = "--split", paramLabel = "COLUMN=SEPARATOR", description = "What stands between several names in one cell, such as 'artist=, '. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
-@Nullable List<String> separators,
-@Option(names = "--date-format", paramLabel = "PATTERN", description = "For release dates that do not start with their year, such as M/d/yyyy.")
-@Nullable String dateFormat,
-@Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.") boolean keepsSpaces)
+            @Option(
+                            names = "--split",
+                            paramLabel = "COLUMN=SEPARATOR",
+                            description =
+                                    "What stands between several names in one cell, such as 'artist=, '. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
+                    @Nullable
+                    List<String> separators,
+            @Option(
+                            names = "--date-format",
+                            paramLabel = "PATTERN",
+                            description = "For release dates that do not start with their year, such as M/d/yyyy.")
+                    @Nullable
+                    String dateFormat,
+            @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
+                    boolean keepsSpaces)
             throws IOException {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
         if (field != null) {
@@ -62,8 +72,11 @@ final class CatalogueCommand {
         }
         for (String option : separators == null ? List.<String>of() : separators) {
             String[] parts = option.split("=", 2);
-            if (parts.length < 2 || !Catalogue.DETAILS.contains(parts[0]) || query.put("_split_" + parts[0], parts[1]) != null) {
-                throw Failure.misuse("--split takes one COLUMN=SEPARATOR for each of %s, such as 'artist=, '".formatted(String.join(", ", Catalogue.DETAILS)));
+            if (parts.length < 2
+                    || !Catalogue.DETAILS.contains(parts[0])
+                    || query.put("_split_" + parts[0], parts[1]) != null) {
+                throw Failure.misuse("--split takes one COLUMN=SEPARATOR for each of %s, such as 'artist=, '"
+                        .formatted(String.join(", ", Catalogue.DETAILS)));
             }
         }
         if (dateFormat != null) {

@@ -23,8 +23,8 @@ public final class CatalogueUpload {
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
             JsonNode stored = operator.upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
-stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
-return stored;
+            stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
+            return stored;
         }
     }
 }

@@ -1,7 +1,7 @@
 package hushcount.cli.api;
 
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
@@ -31,8 +31,9 @@ public final class LocalPaths {
 
     public static Optional<String> refusalOfAddress(String text) {
         return ADDRESS.matcher(text).lookingAt()
-                ? Optional.of("'%s' is an address, and only paths on this machine work here. Use a local or mounted one, and copy with the store's own tool. If this is a local name, start it with ./"
-                            .formatted(text))
+                ? Optional.of(
+                        "'%s' is an address, and only paths on this machine work here. Use a local or mounted one, and copy with the store's own tool. If this is a local name, start it with ./"
+                                .formatted(text))
                 : Optional.empty();
     }
 }

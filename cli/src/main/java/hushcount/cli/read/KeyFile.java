@@ -133,8 +133,8 @@ final class KeyFile {
         Set<List<String>> records = new LinkedHashSet<>();
         long repeats = 0;
         try (InputStream in = new FileSource(file).open()) {
-KeyRecords record = new KeyRecords(in, layout, keepsSpaces);
-while (record.next()) {
+            KeyRecords record = new KeyRecords(in, layout, keepsSpaces);
+            while (record.next()) {
                 check.accept(record);
                 List<String> values = new ArrayList<>(columns);
                 for (int column = 0; column < columns; column++) {

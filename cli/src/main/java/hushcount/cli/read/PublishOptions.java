@@ -10,7 +10,8 @@ final class PublishOptions extends KafkaOptions {
     @Option(
             names = "--resume-at",
             paramLabel = "TIME",
-            description = "The release to go on from, when the command asks for it, as once Kafka has deleted the topic's last marker.")
+            description =
+                    "The release to go on from, when the command asks for it, as once Kafka has deleted the topic's last marker.")
     @Nullable
     Instant resumeAt;
 }

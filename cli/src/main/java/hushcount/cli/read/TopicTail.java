@@ -37,7 +37,8 @@ final class TopicTail {
 
     private static final Duration POLL = Duration.ofMillis(200);
 
-    private record Marker(long offset, Instant release, long rows, long partitionRows, int width, List<Long> leastEnds) {}
+    private record Marker(
+            long offset, Instant release, long rows, long partitionRows, int width, List<Long> leastEnds) {}
 
     private final Map<Integer, Marker> markers = new HashMap<>();
     /** Kafka has deleted their markers. */
@@ -95,7 +96,7 @@ final class TopicTail {
                                 json.path("rows").asLong(0),
                                 json.path("partition_rows").asLong(0),
                                 width == null ? 0 : Integer.parseInt(new String(width.value(), UTF_8)),
-leastEnds(record)));
+                                leastEnds(record)));
                     } else if (record.offset() < last && RowRecords.isRow(record)) {
                         lastRows.merge(partition.partition(), record.offset(), Math::max);
                     }
@@ -109,7 +110,9 @@ leastEnds(record)));
         Header header = marker.headers().lastHeader(ENDS_HEADER);
         return header == null
                 ? List.of()
-                : Arrays.stream(new String(header.value(), UTF_8).split(",")).map(Long::valueOf).toList();
+                : Arrays.stream(new String(header.value(), UTF_8).split(","))
+                        .map(Long::valueOf)
+                        .toList();
     }
 
     /** By partition, the offset after all that is settled. */

@@ -1,10 +1,10 @@
 package hushcount.cli.send;
 
-import hushcount.formats.input.UnseenNames;
 import hushcount.cli.api.Failure;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.GzipInput;
 import hushcount.formats.input.ParsedEvent;
+import hushcount.formats.input.UnseenNames;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -59,7 +59,8 @@ public record FileSource(Path file) {
             }
             // It is no failure, since a part of a mixed source may well lack a name.
             for (String unknown : unseen.names()) {
-                Progress.note("No record of %s has \"%s\", which --where names. Check its spelling.".formatted(name, unknown));
+                Progress.note("No record of %s has \"%s\", which --where names. Check its spelling."
+                        .formatted(name, unknown));
             }
         } catch (IOException e) {
             throw new Failure(name, e);

@@ -57,7 +57,8 @@ final class GroupBookmark implements AutoCloseable {
     void note(Map<TopicPartition, OffsetAndMetadata> committed) {
         committed.forEach((partition, offset) -> {
             if (offset != null) {
-                unsaved.put(partition.partition(), new Place(reader, partition.partition(), topic.id(), offset.offset()));
+                unsaved.put(
+                        partition.partition(), new Place(reader, partition.partition(), topic.id(), offset.offset()));
             }
         });
         saveIfDue();

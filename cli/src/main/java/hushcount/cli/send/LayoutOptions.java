@@ -70,7 +70,8 @@ public final class LayoutOptions {
 
     @Option(
             names = "--one-line-rows",
-            description = "For CSV in which no cell holds a line end: a stray quote then costs only its line, and holds up no pipe.")
+            description =
+                    "For CSV in which no cell holds a line end: a stray quote then costs only its line, and holds up no pipe.")
     boolean oneLineRows;
 
     /** Names the fields that the options map although events do not need them, if there are any. */
@@ -105,11 +106,12 @@ public final class LayoutOptions {
         }
         try {
             return new EventLayout(
-                    keyFields,
-                    renamed,
-                    Conditions.parse(conditions),
-                    TimeFormat.fromOptions(unit, zone, pattern),
-                    readIds && !idsFromContent).withOneLineRows(oneLineRows);
+                            keyFields,
+                            renamed,
+                            Conditions.parse(conditions),
+                            TimeFormat.fromOptions(unit, zone, pattern),
+                            readIds && !idsFromContent)
+                    .withOneLineRows(oneLineRows);
         } catch (IllegalArgumentException e) {
             throw Failure.misuse("--time-format: " + Failure.describe(e));
         }

@@ -51,8 +51,13 @@ final class Offsets implements ConsumerRebalanceListener {
     private record Poll(
             CompletableFuture<Receipt> accounted, Map<TopicPartition, OffsetAndMetadata> next, boolean inDoubt) {}
 
-    Offsets(Consumer<?, ?> consumer, GroupBookmark bookmark, Mark mark, Refusals refusals, BooleanSupplier topicChanged) {
-this.bookmark = bookmark;
+    Offsets(
+            Consumer<?, ?> consumer,
+            GroupBookmark bookmark,
+            Mark mark,
+            Refusals refusals,
+            BooleanSupplier topicChanged) {
+        this.bookmark = bookmark;
         this.mark = mark;
         this.topicChanged = topicChanged;
         this.consumer = consumer;
@@ -73,7 +78,7 @@ this.bookmark = bookmark;
         marked.replaceAll((_, offset) -> Mark.plain(offset));
         try {
             consumer.commitSync(marked, COMMIT_PATIENCE);
-bookmark.note(marked);
+            bookmark.note(marked);
         } catch (KafkaException e) {
             noteIfPassing(e);
         }
@@ -206,7 +211,7 @@ bookmark.note(marked);
             startOverIfTopicChanged();
             markHeld();
             consumer.commitSync(ready, COMMIT_PATIENCE);
-bookmark.note(ready);
+            bookmark.note(ready);
             ready.clear();
         } catch (KafkaException e) {
             noteIfPassing(e);

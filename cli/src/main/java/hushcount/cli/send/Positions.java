@@ -1,12 +1,12 @@
 package hushcount.cli.send;
 
-import java.util.Optional;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;

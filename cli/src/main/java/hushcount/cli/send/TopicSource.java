@@ -1,8 +1,8 @@
 package hushcount.cli.send;
 
-import hushcount.cli.api.Failure;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,7 +51,7 @@ final class TopicSource implements Source {
             Refusals refusals,
             boolean dryRun) {
         this.kafka = kafka;
- this.api = api;
+        this.api = api;
         this.group = group;
         this.mark = mark;
         this.options = options;
@@ -126,7 +126,8 @@ final class TopicSource implements Source {
                 }
                 return changed;
             });
-            // A group that an earlier release began, or whose offsets an operator has set, may commit nothing for a week.
+            // A group that an earlier release began, or whose offsets an operator has set, may commit nothing for a
+            // week.
             bookmark.note(consumer.committed(ends.keySet()));
             consumer.subscribe(List.of(options.topic()), offsets);
             // The last commit may be the one that finds a new topic.
@@ -160,7 +161,8 @@ final class TopicSource implements Source {
             return isAt(ends, consumer) && (records.areOptionsInDoubt() || othersAreAt(ends, consumer));
         }
 
-        private void beginUnlessClusterIsAway(java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin) {
+        private void beginUnlessClusterIsAway(
+                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin) {
             try {
                 begin.accept(positions.firstOffsets(options.topic()));
             } catch (Failure e) {

@@ -21,6 +21,7 @@ class OpenPipeTest implements Destination {
     private static final String HEADER = "event_id,user,time,track";
 
     private final List<String> rows = new CopyOnWriteArrayList<>();
+
     @TempDir
     Path dir;
 
@@ -56,9 +57,9 @@ class OpenPipeTest implements Destination {
 
     @Test
     void aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines() throws Exception {
-LayoutOptions options = new LayoutOptions();
-options.oneLineRows = true;
-open(options);
+        LayoutOptions options = new LayoutOptions();
+        options.oneLineRows = true;
+        open(options);
         write(HEADER + "\ne,u,@,\"Heroes\ne,u,@,a\ne,u,@,b\n");
         awaitRows("a quote is never closed", "a", "b");
 
@@ -68,14 +69,14 @@ open(options);
 
     @Test
     void aFewRowsThatEndWithASeparatorAreNotHeldBack() throws Exception {
-open(new LayoutOptions());
+        open(new LayoutOptions());
         write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
         awaitRows("a", "b");
     }
 
     @Test
     void linesMayEndWithACarriageReturnAlone() throws Exception {
-open(new LayoutOptions());
+        open(new LayoutOptions());
         write(HEADER + "\re,u,@,a\re,u,@,b\r");
         awaitRows("a", "b");
     }

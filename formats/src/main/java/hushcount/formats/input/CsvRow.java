@@ -114,7 +114,8 @@ final class CsvRow {
             if (isLineEnd(b) && isOneLine) {
                 return offset;
             }
-            // A stray quote and a cell whose writer has paused look alike. To give up would read a listener's text as events.
+            // A stray quote and a cell whose writer has paused look alike. To give up would read a listener's text as
+            // events.
             if (isLineEnd(b) && !input.comesSoon(offset + 1)) {
                 onLongWait.run();
             }

@@ -148,8 +148,8 @@ final class Input {
     }
 
     Arrivals arrivals() {
- return arrivals;
- }
+        return arrivals;
+    }
 
     int start() {
         return start;

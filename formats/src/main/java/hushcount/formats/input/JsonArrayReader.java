@@ -1,6 +1,7 @@
 package hushcount.formats.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,9 @@ final class JsonArrayReader implements EventReader {
             } else if (b == '"') {
                 int start = offset + 1;
                 offset = closingQuote(input, start);
-                lastText = input.at(offset) == '"' ? new String(input.bytes(), input.start() + start, offset - start, UTF_8) : "";
+                lastText = input.at(offset) == '"'
+                        ? new String(input.bytes(), input.start() + start, offset - start, UTF_8)
+                        : "";
             }
             depth += b == '{' || b == '[' ? 1 : b == '}' || b == ']' ? -1 : 0;
         }

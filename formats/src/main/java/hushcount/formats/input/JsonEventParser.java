@@ -164,7 +164,9 @@ public final class JsonEventParser {
     }
 
     private void read(Wanted wanted, JsonToken token, int depth) throws Malformed {
-        boolean isList = token == JsonToken.START_ARRAY && wanted.source != EventLayout.UNREAD && layout.takesArray(wanted.source);
+        boolean isList = token == JsonToken.START_ARRAY
+                && wanted.source != EventLayout.UNREAD
+                && layout.takesArray(wanted.source);
         if (wanted.source != EventLayout.UNREAD && !isList) {
             take(wanted.source, token);
         }

@@ -1,14 +1,14 @@
 package hushcount.formats.input;
 
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +94,8 @@ final class KeyFileRows {
                 continue;
             }
             Cell cell = new Cell(column, text);
-            boolean repeated = column < lastRecord.size() && lastRecord.get(column).equals(text);
+            boolean repeated =
+                    column < lastRecord.size() && lastRecord.get(column).equals(text);
             if (!hasRecords || isCleared || repeated || hasKeyThatIsNoName(header, cells)) {
                 surelyValues.add(cell);
                 doubtful.remove(cell);
@@ -110,7 +111,9 @@ final class KeyFileRows {
                 .filter(header::isRead)
                 .anyMatch(column -> !WORDS.matcher(cells.get(column)).matches()
                         && (!NUMBERED_WORDS.matcher(cells.get(column)).matches()
-                                || NUMBERED_WORDS.matcher(lastRecord.get(column)).matches()));
+                                || NUMBERED_WORDS
+                                        .matcher(lastRecord.get(column))
+                                        .matches()));
     }
 
     /** For a file's end. */

@@ -111,8 +111,12 @@ public final class KeyRecords {
     /** Sentences that tell the user what was not read as it stood. */
     public List<String> notes() {
         return Stream.of(
-                        note(trimmedKeys, "Keys read without their outer spaces: %,d. If events have those too, give --keep-spaces."),
-                        note(nullWords, "Cells such as NULL or None that were read as empty: %,d. If one is a name, put it in quotes."))
+                        note(
+                                trimmedKeys,
+                                "Keys read without their outer spaces: %,d. If events have those too, give --keep-spaces."),
+                        note(
+                                nullWords,
+                                "Cells such as NULL or None that were read as empty: %,d. If one is a name, put it in quotes."))
                 .flatMap(List::stream)
                 .toList();
     }

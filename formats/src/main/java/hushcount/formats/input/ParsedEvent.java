@@ -1,11 +1,11 @@
 package hushcount.formats.input;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.wire.EventRules;
 import java.time.DateTimeException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The record just read: an event, or the reason why it is none. It is overwritten by the next record. */
@@ -135,7 +135,7 @@ public final class ParsedEvent {
             value.length = MISSING;
             value.fault = null;
             value.items = List.of();
- value.wasNullWord = false;
+            value.wasNullWord = false;
         }
     }
 

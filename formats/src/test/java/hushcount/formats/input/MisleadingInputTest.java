@@ -221,12 +221,14 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "track,title\na,x\nName,Track\ny,b",
-        "track,title\ntrk:1,x\ncol1,TRACK\ny,trk:2",
-        "track,title\na,x\nTrack,Name\nb,y",
-        "track,title\na,x\nName,Track\ny,b\nName,Track\nz,c",
-        "track,title\na,x\nName,Track\ny,b\ntrack,title\nc,Track"})
+    @ValueSource(
+            strings = {
+                "track,title\na,x\nName,Track\ny,b",
+                "track,title\ntrk:1,x\ncol1,TRACK\ny,trk:2",
+                "track,title\na,x\nTrack,Name\nb,y",
+                "track,title\na,x\nName,Track\ny,b\nName,Track\nz,c",
+                "track,title\na,x\nName,Track\ny,b\ntrack,title\nc,Track"
+            })
     void aJoinedHeaderThatSpellsTheOnlyFieldInAnotherCaseIsNoKey(String file) {
         assertThatThrownBy(() -> readKeys(file, List.of("track")))
                 .hasMessageContainingAll("line 3", "a record or another file's header");

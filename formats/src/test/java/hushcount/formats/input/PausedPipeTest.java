@@ -30,7 +30,9 @@ class PausedPipeTest implements Arrivals {
 
     @Test
     void aCellWhoseWriterPausesInsideItIsNotReadAsRows() throws IOException {
-        assertThat(tracks(paused(CELL_WITH_ROWS), this)).doesNotContain("forged").endsWith("last");
+        assertThat(tracks(paused(CELL_WITH_ROWS), this))
+                .doesNotContain("forged")
+                .endsWith("last");
         assertThat(openQuotes).containsExactly(2L);
     }
 
@@ -62,7 +64,8 @@ class PausedPipeTest implements Arrivals {
         EventReader reader = EventReader.open(in, null, EventLayout.standard(List.of("track")), arrivals);
         List<String> tracks = new ArrayList<>();
         for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
-            tracks.add(event.problem() != null ? event.problem() : event.field(0).toString());
+            tracks.add(
+                    event.problem() != null ? event.problem() : event.field(0).toString());
         }
         return tracks;
     }

@@ -63,7 +63,8 @@ public record CatalogueInput(
                         index > 0 ? lists.get(detail).split(records.value(index), records.items(index)) : List.of("");
                 values.add(name.equals(Catalogue.RELEASED) ? datesOf(names, dates, records.line()) : names);
             }
-            // An export repeats a track for each region, and its artists times its regions could pass the limit of rows.
+            // An export repeats a track for each region, and its artists times its regions could pass the limit of
+            // rows.
             if (rowCount(values, records.line()) == 1 || !values.equals(previous)) {
                 addEachCombination(values, new ArrayList<>(), out);
             }
@@ -105,12 +106,13 @@ public record CatalogueInput(
     private static List<String> datesOf(List<String> texts, ReleaseDates dates, long line) throws BadInputException {
         List<String> read = new ArrayList<>();
         for (String text : texts) {
-            read.add(text.isEmpty()
-                    ? ""
-                    : dates.read(text)
-                            .orElseThrow(() -> new BadInputException(
-                                    "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy"
-                                            .formatted(line, text))));
+            read.add(
+                    text.isEmpty()
+                            ? ""
+                            : dates.read(text)
+                                    .orElseThrow(() -> new BadInputException(
+                                            "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy"
+                                                    .formatted(line, text))));
         }
         return read;
     }

@@ -81,7 +81,9 @@ final class ListCells {
             return names.length == 0
                     ? List.of("")
                     : cell.contains("\"")
-                            ? Stream.of(names).map(name -> name == null ? "" : name).toList()
+                            ? Stream.of(names)
+                                    .map(name -> name == null ? "" : name)
+                                    .toList()
                             : List.of();
         } catch (JacksonException name) {
             // Such as "[unknown]".

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import java.util.ArrayList;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -14,6 +13,7 @@ import hushcount.server.view.StoredCatalogue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

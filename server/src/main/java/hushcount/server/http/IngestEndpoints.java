@@ -1,14 +1,12 @@
 package hushcount.server.http;
 
-import tools.jackson.core.JacksonException;
-import java.util.Set;
-import hushcount.server.ingest.Bookmarks;
-import hushcount.formats.Json;
 import hushcount.client.EventBuffer;
+import hushcount.formats.Json;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.server.admin.Refusal;
+import hushcount.server.ingest.Bookmarks;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.RouteTable;
@@ -18,8 +16,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MimeTypes;
+import tools.jackson.core.JacksonException;
 
 /** The producers' requests. A body is read to its end before any event is sent on, so a refused one counts nothing. */
 final class IngestEndpoints {
@@ -126,7 +126,7 @@ final class IngestEndpoints {
         }
         Results.write(
                 ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil),
-statusIfRefused,
+                statusIfRefused,
                 exchange.reply());
     }
 

@@ -62,8 +62,8 @@ final class BookmarkFile {
         Set<Partition> seen = new HashSet<>();
         return entries.stream()
                 .sorted(Comparator.comparingLong(Entry::savedMillis).reversed())
-                .filter(entry ->
-                        seen.add(new Partition(entry.place().reader(), entry.place().partition())))
+                .filter(entry -> seen.add(
+                        new Partition(entry.place().reader(), entry.place().partition())))
                 .toList();
     }
 

@@ -100,7 +100,8 @@ public final class IngestService implements AutoCloseable {
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
                 env, genesis, peers, directory.data().resolve("ingest"), directory.startMark(), views);
-        bookmarks = new Bookmarks(env, peers, () -> view().topology().roster(), directory.data().resolve("ingest/bookmarks"));
+        bookmarks = new Bookmarks(
+                env, peers, () -> view().topology().roster(), directory.data().resolve("ingest/bookmarks"));
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")

@@ -69,7 +69,8 @@ class BookmarksTest {
     void aMinorityNeitherSavesNorCallsAGroupNew() {
         down = Set.of("n1", "n2");
 
-        assertThatThrownBy(() -> nodes.get("n3").save(new Places(List.of(FIRST)))).hasMessageContaining("Too few");
+        assertThatThrownBy(() -> nodes.get("n3").save(new Places(List.of(FIRST))))
+                .hasMessageContaining("Too few");
         assertThatThrownBy(() -> nodes.get("n3").of("group")).hasMessageContaining("Too few");
     }
 

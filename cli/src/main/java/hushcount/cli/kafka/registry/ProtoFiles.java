@@ -1,8 +1,5 @@
 package hushcount.cli.kafka.registry;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.regex.Pattern;
-import java.util.Base64;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -10,6 +7,7 @@ import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
 import com.squareup.wire.schema.Location;
@@ -21,6 +19,7 @@ import com.squareup.wire.schema.internal.parser.OneOfElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -68,11 +68,12 @@ final class ProtoFiles {
     /** Python's and .NET's producers register this form, and Apicurio serves it back as it is. */
     private static FileDescriptor decode(String name, String base64, List<FileDescriptor> imports)
             throws DescriptorValidationException, InvalidProtocolBufferException {
-        FileDescriptorProto.Builder file = FileDescriptorProto.parseFrom(Base64.getMimeDecoder().decode(base64)).toBuilder()
-                .setName(name)
-                .clearDependency()
-                .clearPublicDependency()
-                .clearWeakDependency();
+        FileDescriptorProto.Builder file =
+                FileDescriptorProto.parseFrom(Base64.getMimeDecoder().decode(base64)).toBuilder()
+                        .setName(name)
+                        .clearDependency()
+                        .clearPublicDependency()
+                        .clearWeakDependency();
         imports.forEach(each -> file.addDependency(each.getName()));
         return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new), true);
     }

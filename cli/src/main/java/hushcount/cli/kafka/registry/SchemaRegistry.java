@@ -1,8 +1,8 @@
 package hushcount.cli.kafka.registry;
 
-import hushcount.cli.api.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
@@ -110,7 +110,10 @@ public final class SchemaRegistry {
                 String path = "/subjects/" + subject.replace("+", "%20") + "/versions/"
                         + reference.required("version").asString();
                 // A schema goes on needing a reference that was soft-deleted.
-                collect(referred, get(path + "?deleted=true").orElseThrow(() -> new IOException("the registry has no " + path)), schemas);
+                collect(
+                        referred,
+                        get(path + "?deleted=true").orElseThrow(() -> new IOException("the registry has no " + path)),
+                        schemas);
             }
         }
         schemas.putLast(name, schema.required("schema").asString());

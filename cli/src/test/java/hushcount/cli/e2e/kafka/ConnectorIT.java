@@ -361,7 +361,11 @@ class ConnectorIT {
         deleteBefore("reset", 30);
         join(admin.deleteConsumerGroups(List.of("reset")).all());
 
-        assertThat(send("reset", "--until-end --json").finish().json().get("duplicate").asInt())
+        assertThat(send("reset", "--until-end --json")
+                        .finish()
+                        .json()
+                        .get("duplicate")
+                        .asInt())
                 .isEqualTo(PLAYS - 30);
     }
 

@@ -279,7 +279,9 @@ class TopicExportIT {
 
         assertThatTheNextRunSendsNoMinute("former");
         Instant next = first.plusSeconds(60);
-        assertThat(export("former", "usual", "--resume-at %s --to %<s".formatted(next)).finish().ok())
+        assertThat(export("former", "usual", "--resume-at %s --to %<s".formatted(next))
+                        .finish()
+                        .ok())
                 .as("the operator's word that the partition was added")
                 .contains(next.toString());
     }
@@ -288,7 +290,9 @@ class TopicExportIT {
     void aSoundPartitionWhoseMarkersHaveExpiredStopsNothing() throws Exception {
         admin.createTopics(List.of(new NewTopic("aged", 2, (short) 1))).all().get();
         exportForGood("aged", "--to " + publish());
-        admin.deleteRecords(Map.of(new TopicPartition("aged", 1), RecordsToDelete.beforeOffset(-1))).all().get();
+        admin.deleteRecords(Map.of(new TopicPartition("aged", 1), RecordsToDelete.beforeOffset(-1)))
+                .all()
+                .get();
         Instant next = publish();
 
         assertThat(export("aged", "usual", "--to " + next).finish().ok()).contains(next.toString());

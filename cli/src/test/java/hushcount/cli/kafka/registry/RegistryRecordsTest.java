@@ -1,15 +1,14 @@
 package hushcount.cli.kafka.registry;
 
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
-import com.google.protobuf.DescriptorProtos.DescriptorProto;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.UnknownFieldSet;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +118,8 @@ class RegistryRecordsTest {
                 .setNumber(2)
                 .setType(FieldDescriptorProto.Type.TYPE_MESSAGE)
                 .setTypeName(".google.protobuf.Timestamp");
-        int schema = register("PROTOBUF", Base64.getEncoder().encodeToString(file.build().toByteArray()));
+        int schema = register(
+                "PROTOBUF", Base64.getEncoder().encodeToString(file.build().toByteArray()));
         ByteString play = FIRST_TYPE.concat(field(1, "t")).concat(field(2, number(1, 60)));
 
         assertThat(read(schema, play, "track")).isEqualTo("t");
@@ -139,7 +140,8 @@ class RegistryRecordsTest {
                 "schema", "syntax = \"proto3\"; import \"place.proto\"; message Play { Place place = 1; }",
                 "references", List.of(Map.of("name", "place.proto", "subject", "place", "version", 1))));
 
-        assertThat(read(0, FIRST_TYPE.concat(field(1, field(1, "NO"))), "place.country")).isEqualTo("NO");
+        assertThat(read(0, FIRST_TYPE.concat(field(1, field(1, "NO"))), "place.country"))
+                .isEqualTo("NO");
     }
 
     @Test
