@@ -3,6 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Connection;
 import hushcount.server.identity.Role;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +49,10 @@ public final class TopCommand implements Callable<Integer> {
     @Nullable
     String groupBy;
 
+    @Option(names = "--zone", paramLabel = "ZONE", description = GetCommand.ZONE)
+    @Nullable
+    ZoneId zone;
+
     @Mixin
     KeyChoice keys = new KeyChoice();
 
@@ -63,6 +68,7 @@ public final class TopCommand implements Callable<Integer> {
                 .with("n", n)
                 .with("minute", minute)
                 .with("since", since)
+                .with("zone", zone)
                 .with("group_by", groupBy);
         display.print(connection.api(Role.ANALYST), since == null ? "/v1/top" : "/v1/risers", question);
         return 0;
