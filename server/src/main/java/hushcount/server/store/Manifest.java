@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -33,17 +34,32 @@ public final class Manifest {
         Files.writeString(voucherOf(file), Integer.toString(checksum));
     }
 
+    /** The same for many files of one folder, by name. One note for all costs far less than one for each. */
+    public static void vouchForAll(Path folder, Map<String, Integer> checksums) throws IOException {
+        Files.write(
+                folder.resolve(VOUCHER),
+                checksums.entrySet().stream()
+                        .map(file -> file.getValue() + " " + file.getKey())
+                        .toList());
+    }
+
     /** Records the directory as it is now, and syncs all of it. */
     public static void seal(Path directory) throws IOException {
         Files.deleteIfExists(directory.resolve(NAME));
-        var files = Directories.filesUnder(directory).stream()
-                .filter(file -> !file.toString().endsWith(VOUCHER))
-                .toList();
+        List<Path> files = new ArrayList<>();
+        Map<Path, Integer> vouched = new HashMap<>();
+        for (Path file : Directories.filesUnder(directory)) {
+            if (file.toString().endsWith(VOUCHER)) {
+                redeem(file, vouched);
+            } else {
+                files.add(file);
+            }
+        }
         try (var output = new ChecksummedOutput(directory.resolve(NAME), FORMAT)) {
             for (Path file : files) {
                 output.writeSized(directory.relativize(file).toString().getBytes(UTF_8));
                 output.writeLong(Files.size(file));
-                output.writeInt(Files.exists(voucherOf(file)) ? redeem(file) : checksum(file));
+                output.writeInt(vouched.containsKey(file) ? vouched.get(file) : checksum(file));
             }
             output.commitUnsynced();
         }
@@ -109,10 +125,15 @@ public final class Manifest {
         return Integer.parseInt(Files.readString(voucherOf(file)));
     }
 
-    private static int redeem(Path file) throws IOException {
-        int checksum = vouchedChecksum(file);
-        Files.delete(voucherOf(file));
-        return checksum;
+    private static void redeem(Path voucher, Map<Path, Integer> checksums) throws IOException {
+        String own = voucher.getFileName().toString();
+        for (String line : Files.readAllLines(voucher)) {
+            // One file's voucher is named after it, and a folder's gives the names after the checksums.
+            String[] words = line.split(" ", 2);
+            String name = words.length > 1 ? words[1] : own.substring(0, own.length() - VOUCHER.length());
+            checksums.put(voucher.resolveSibling(name), Integer.valueOf(words[0]));
+        }
+        Files.delete(voucher);
     }
 
     private static int checksum(Path file) throws IOException {

@@ -18,6 +18,12 @@ final class Checkpoint {
      */
     private static final double MERGE_RATIO = 2.5;
 
+    /** A filter that is so much over its capacity costs a few more reads, which is less than resizing it late in the day. */
+    private static final double FULLEST_FILTER = 1.25;
+
+    /** More than a slot grows between two halvings, each of which makes a new filter anyway. */
+    private static final int FILTER_GROWTH = 3;
+
     private final DayView view;
     private final SlotFiles before;
     private final Limits limits;
@@ -107,18 +113,19 @@ final class Checkpoint {
     }
 
     /**
-     * Resizing the filter reads all the slot's ids, so it is kept while it can take another tail. Otherwise it
-     * doubles, but not beyond what the day's pace so far predicts for midnight, which is when memory is shortest.
+     * Resizing the filter reads all the slot's ids, so it is kept until the next tail would overfill it. A new one has room to
+     * grow, but not beyond what the day's pace so far predicts for midnight, which is when memory is shortest.
      */
     private long idCapacityFor(Slot slot, HashRange part, List<IdFile> idFiles) {
         long ids = idFiles.stream().mapToLong(file -> file.idsOf(part)).sum();
-        long toCome = ids * (Tree.MINUTES - 1 - fresh.latestMinute()) / (fresh.latestMinute() + 1);
         long needed = ids + view.layout().longestTail(part, Ranges.share(slot.bytes(), part, before.range()), limits);
         boolean holdsOthers = !part.equals(before.range())
                 || (before.image() != null && !before.image().range().equals(part));
-        return !holdsOthers && needed <= slot.idCapacity()
-                ? slot.idCapacity()
-                : Math.max(needed + needed / 8, ids + Math.min(toCome, needed));
+        if (!holdsOthers && needed <= slot.idCapacity() * FULLEST_FILTER) {
+            return slot.idCapacity();
+        }
+        long atMidnight = ids * Tree.MINUTES / (fresh.latestMinute() + 1);
+        return Math.max(needed, Math.min(atMidnight, FILTER_GROWTH * needed));
     }
 
     private long freshIdsOf(HashRange part) {

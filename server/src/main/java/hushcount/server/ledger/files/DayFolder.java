@@ -12,6 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -86,10 +88,12 @@ final class DayFolder {
     void linkInto(Path snapshot, Collection<StoredFile> files) throws IOException {
         Path target = Files.createDirectories(DayKeys.folderIn(snapshot, day));
         link(DayKeys.keyIn(target), DayKeys.keyIn(path));
+        Map<String, Integer> checksums = new LinkedHashMap<>();
         for (StoredFile file : files) {
             link(target.resolve(file.name()), path.resolve(file.name()));
-            Manifest.vouch(target.resolve(file.name()), file.checksum());
+            checksums.put(file.name(), file.checksum());
         }
+        Manifest.vouchForAll(target, checksums);
     }
 
     void linkFrom(Path snapshot, StoredFile file) throws IOException {

@@ -20,7 +20,7 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
     /**
      * The tails may grow to the images' size divided by this. Longer tails make for fewer checkpoints, and slower opening.
      */
-    private static final int IMAGE_BYTES_A_TAIL_BYTE = 4;
+    private static final int IMAGE_BYTES_A_TAIL_BYTE = 3;
 
     /** Leaves out the runs that no slot lacks. */
     DayLayout {
@@ -40,6 +40,10 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
 
     List<Run> runsFrom(long number) {
         return runs.subList((int) (number - firstRun), runs.size());
+    }
+
+    HashRange range() {
+        return new HashRange(slots.getFirst().range().first(), slots.getLast().range().last());
     }
 
     List<HashRange> ranges() {
@@ -81,9 +85,7 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
-        var whole = new HashRange(
-                slots.getFirst().range().first(), slots.getLast().range().last());
-        long leastBytes = Ranges.share(limits.leastTailBytes() + limits.runBytes(), part, whole);
+        long leastBytes = Ranges.share(limits.leastTailBytes() + limits.runBytes(), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
         return Math.max(leastBytes, 2 * imageBytes / IMAGE_BYTES_A_TAIL_BYTE) / effectBytes;
     }

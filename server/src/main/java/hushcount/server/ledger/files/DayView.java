@@ -14,11 +14,11 @@ import java.util.stream.IntStream;
  *
  * @param piecesBefore how many pieces had gone into runs before these
  */
-record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long piecesBefore) {
+record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pendingBytes, long piecesBefore) {
     List<SlotInfo> slots() {
         List<SlotInfo> slots = new ArrayList<>();
         for (SlotFiles slot : layout.slots()) {
-            long bytes = slot.imageBytes() + slot.tailBytes() + pendingEffectsOf(slot) * layout.effectBytes();
+            long bytes = slot.imageBytes() + slot.tailBytes() + pendingBytesOf(slot);
             slots.add(new SlotInfo(slot.range(), slot.generation(), bytes));
         }
         return slots;
@@ -29,8 +29,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pie
                 .filter(slot -> Ranges.covers(slot.range(), range))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no slot holds all of " + range));
-        long expectedIds = files.tailBytes() / layout.effectBytes()
-                + pendingEffectsOf(files)
+        long expectedIds = (files.tailBytes() + pendingBytesOf(files)) / layout.effectBytes()
                 + layout.longestTail(range, 0, limits);
         Slot slot = readImage(files, range, expectedIds);
         try {
@@ -39,7 +38,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pie
                     run.readAndFilter(folder, section, layout.effectBytes(), slot::replay);
                 }
             }
-            pendingOf(range).forEach(piece -> slot.replay(piece.effects()));
+            pendingOf(range).forEach(piece -> slot.replay(piece.effects));
             slot.makeSearchable();
             return slot;
         } catch (IOException | RuntimeException e) {
@@ -93,8 +92,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pie
     /** The newest first, since most resends are of recent events. */
     private void search(SlotFiles slot, IdSearch search) throws IOException {
         for (Piece piece : pendingOf(slot.range()).reversed()) {
-            if (!search.isDone()) {
-                search.scan(piece.effects());
+            if (!search.isDone() && piece.mayHoldAnyOf(search)) {
+                search.scan(piece.effects);
             }
         }
         for (Run run : layout.runsFrom(slot.firstRun()).reversed()) {
@@ -114,13 +113,12 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pie
 
     private List<Piece> pendingOf(HashRange range) {
         return pending.stream()
-                .filter(piece -> Ranges.overlap(piece.range(), range))
+                .filter(piece -> Ranges.overlap(piece.range, range))
                 .toList();
     }
 
-    private long pendingEffectsOf(SlotFiles slot) {
-        return pendingOf(slot.range()).stream()
-                .mapToLong(piece -> piece.effects().count())
-                .sum();
+    /** An estimate. */
+    private long pendingBytesOf(SlotFiles slot) {
+        return Ranges.share(pendingBytes, slot.range(), layout.range());
     }
 }

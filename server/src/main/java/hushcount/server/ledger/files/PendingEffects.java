@@ -5,6 +5,7 @@ import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One day's committed effects that are in no run yet, scattered by slot. Effects are only ever added to the end of a buffer,
@@ -16,7 +17,30 @@ final class PendingEffects {
     private static final byte[] NO_BUFFER = new byte[0];
 
     /** Consecutive effects of what was one slot when they came. Of two pieces that overlap, the earlier comes first. */
-    record Piece(HashRange range, Effects effects) {}
+    static final class Piece {
+        final HashRange range;
+        final Effects effects;
+        /** Made by the first look-up, but only once the piece is closed, since an open one is soon out of date. */
+        private volatile @Nullable RunFilter filter;
+
+        private final boolean closed;
+
+        private Piece(HashRange range, Effects effects, boolean closed) {
+            this.range = range;
+            this.effects = effects;
+            this.closed = closed;
+        }
+
+        boolean mayHoldAnyOf(IdSearch search) {
+            RunFilter known = filter;
+            if (known == null && closed) {
+                known = new RunFilter(effects.count());
+                known.add(effects);
+                filter = known;
+            }
+            return known == null || search.mayFindAnyIn(known);
+        }
+    }
 
     private final int effectBytes;
     private final List<Piece> closed = new ArrayList<>();
@@ -71,7 +95,7 @@ final class PendingEffects {
         List<Piece> pieces = new ArrayList<>(closed);
         for (int slot = 0; slot < filled.length; slot++) {
             if (filled[slot] > 0) {
-                pieces.add(pieceOf(slot));
+                pieces.add(pieceOf(slot, false));
             }
         }
         return pieces;
@@ -92,7 +116,7 @@ final class PendingEffects {
     /** Forgets the oldest pieces, which a run holds now. */
     void drop(int count) {
         List<Piece> written = closed.subList(0, count);
-        written.forEach(piece -> bytes -= (long) piece.effects().count() * effectBytes);
+        written.forEach(piece -> bytes -= (long) piece.effects.count() * effectBytes);
         written.clear();
         piecesDropped += count;
     }
@@ -129,13 +153,13 @@ final class PendingEffects {
 
     private void closePiece(int slot) {
         if (filled[slot] > 0) {
-            closed.add(pieceOf(slot));
+            closed.add(pieceOf(slot, true));
         }
         buffers[slot] = NO_BUFFER;
         filled[slot] = 0;
     }
 
-    private Piece pieceOf(int slot) {
-        return new Piece(slots.get(slot), new Effects(buffers[slot], 0, filled[slot] / effectBytes, effectBytes));
+    private Piece pieceOf(int slot, boolean isClosed) {
+        return new Piece(slots.get(slot), new Effects(buffers[slot], 0, filled[slot] / effectBytes, effectBytes), isClosed);
     }
 }

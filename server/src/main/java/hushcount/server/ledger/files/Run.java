@@ -39,7 +39,7 @@ record Run(StoredFile file, List<Section> sections) {
     static Run write(DayFolder folder, List<Piece> pieces) throws IOException {
         Map<HashRange, List<Effects>> bySlot = new LinkedHashMap<>();
         pieces.forEach(piece ->
-                bySlot.computeIfAbsent(piece.range(), _ -> new ArrayList<>()).add(piece.effects()));
+                bySlot.computeIfAbsent(piece.range, _ -> new ArrayList<>()).add(piece.effects));
         List<Section> sections = new ArrayList<>();
         var index = new ByteWriter();
         try (BlockWriter writer = folder.write(StoredFile.Kind.RUN)) {

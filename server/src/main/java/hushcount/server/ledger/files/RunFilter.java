@@ -3,7 +3,7 @@ package hushcount.server.ledger.files;
 import hushcount.server.ledger.slot.Effects;
 
 /**
- * A Bloom filter of the ids in one section of a run, without which a look-up would read dozens of runs. Each id sets eight
+ * A Bloom filter of the ids in one section of a run, or in a pending piece, without which a look-up would read dozens of runs. Each id sets eight
  * bits in one pair of words.
  */
 final class RunFilter {

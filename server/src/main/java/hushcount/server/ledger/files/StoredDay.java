@@ -51,7 +51,7 @@ final class StoredDay {
 
     DayView view() {
         if (view == null) {
-            view = new DayView(folder, layout, pending.pieces(), pending.piecesDropped());
+            view = new DayView(folder, layout, pending.pieces(), pending.bytes(), pending.piecesDropped());
         }
         return view;
     }
