@@ -25,11 +25,13 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -65,6 +67,8 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
         LOOK_UP,
         REOPEN
     }
+
+    private record Sent(long listenerHash, int listenerTag, long id, int mark) {}
 
     private interface Step {
         void run() throws IOException;
@@ -119,6 +123,7 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
                     case TIDEWELL_PACED -> PACED;
                     case ORDINARY -> Caps.DEFAULT;
                 }));
+        List<Sent> sample = new ArrayList<>();
         long judged = 0;
         long logged = 0;
         long suspects = 0;
@@ -135,6 +140,9 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
                     time(Phase.LOOK_UP, files, () -> lookUp(files, leader.suspects()));
                     time(Phase.APPEND, files, () -> files.append(DAY, calibration, effects));
                     logged += effects.count();
+                    if (effects.count() > 0) {
+                        sample.add(new Sent(effects.listenerHash(0), effects.listenerTag(0), effects.id(0), effects.mark(0)));
+                    }
                     suspects += leader.suspects().size();
                 }
                 judged += ofMinute.length;
@@ -161,8 +169,33 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
                     .put("most_disk_bytes_a_listener", mostDiskBytes / plays.listeners())
                     .put("most_memory_bytes_a_listener", mostMemoryBytes / plays.listeners())
                     .put("suspects_in_100_events", 100.0 * suspects / judged)
-                    .put("id_reads_for_100_events", 100.0 * sum(reads, Phase.LOOK_UP) / judged);
+                    .put("id_reads_for_100_events", 100.0 * sum(reads, Phase.LOOK_UP) / judged)
+                    .put("resent_at_midnight", resend(files, sample));
         }
+    }
+
+    /** The worst case for look-ups: entries full of old ids, of listeners all over the shard. */
+    private static Figures resend(ShardFiles files, List<Sent> sample) throws IOException {
+        Collections.shuffle(sample, new Random(3));
+        int count = Math.min(sample.size(), 20 * EVENTS_AN_ENTRY);
+        long readsBefore = files.traffic().reads();
+        long start = THREADS.getCurrentThreadCpuTime();
+        for (int from = 0; from < count; from += EVENTS_AN_ENTRY) {
+            List<Sent> entry = sample.subList(from, Math.min(count, from + EVENTS_AN_ENTRY));
+            var queries = new IdQueries();
+            entry.forEach(sent -> queries.add(sent.listenerHash(), sent.listenerTag(), sent.id()));
+            try (Reading reading = files.reading()) {
+                reading.findIds(DAY, queries);
+            }
+            for (int index = 0; index < entry.size(); index++) {
+                if (queries.mark(index) != entry.get(index).mark()) {
+                    throw new IllegalStateException("the files have lost " + entry.get(index));
+                }
+            }
+        }
+        return new Figures()
+                .put("us_an_id", (THREADS.getCurrentThreadCpuTime() - start) / 1e3 / count)
+                .put("reads_an_id", (double) (files.traffic().reads() - readsBefore) / count);
     }
 
     private void keepUp(ShardFiles files, StandInLeader leader) throws IOException {
