@@ -21,6 +21,9 @@ public final class Admission {
 
         /** The listener has reached a level of {@link Activity}. */
         void reach(int level);
+
+        /** The event is sampled for the {@link Delays}, whether it is delayed or not. */
+        void sampleDelay();
     }
 
     /** The listener's state for the day under each {@link CapRule}, the main key's first. */
@@ -34,6 +37,7 @@ public final class Admission {
 
     private final boolean paces;
     private final boolean estimates;
+    private final boolean measuresDelays;
     private final CapRule[] rules;
     /** It differs from the main key's rule only in what fits and what is kept. */
     private final CapRule forPreferred;
@@ -44,6 +48,7 @@ public final class Admission {
         Parameters parameters = calibration.parameters();
         paces = parameters.caps().selfSet();
         estimates = parameters.estimation().enabled();
+        measuresDelays = parameters.versions().measuresDelays();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
@@ -86,7 +91,11 @@ public final class Admission {
         if (paces) {
             ask(minute, 1 / mainRule().chance(capStates[0], minute), sink);
         }
+        long uncharged = capStates[0];
         int countedKeys = charge(0, minute);
+        if (samplesDelay(uncharged, capStates[0], listenerHash)) {
+            sink.sampleDelay();
+        }
         for (int rollup = 1; rollup < rules.length; rollup++) {
             Fit fit = rules[rollup].pacedFit(capStates[rollup], keyStates, minute, fingerprint);
             capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute, 1);
@@ -119,6 +128,7 @@ public final class Admission {
             return 0;
         }
         boolean reserved = rules[0].activityLevels(charged) != rules[0].activityLevels(capState)
+                || samplesDelay(capState, charged, listenerHash)
                 || (tallyRules.length > 0 && tierOfCounted(0, charged, fingerprint, listenerHash) != TallyRule.NO_TIER);
         return reserved ? 0 : charged;
     }
@@ -159,6 +169,10 @@ public final class Admission {
     private int charge(int index, int minute) {
         capStates[index] = rules[index].charge(capStates[index], keyStates, minute);
         return rules[index].advanceKeys(keyStates, minute);
+    }
+
+    private boolean samplesDelay(long uncharged, long charged, long listenerHash) {
+        return measuresDelays && DelaySample.takes(CapRule.spent(uncharged), CapRule.spent(charged), listenerHash);
     }
 
     private int tierOfCounted(int index, long state, long fingerprint, long listenerHash) {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
  * @param samplerError what computing that noise in doubles does
- * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, and last for the {@link Activity} of a day with self-set caps
+ * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, then for the {@link Delays}, and last for the {@link Activity} of a day with self-set caps
  */
 record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
     static final double GAUSSIAN_DELTA = 0.9;
@@ -90,7 +90,10 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     private static List<Part> parts(Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
         List<Part> parts = new ArrayList<>();
-        double forKeys = 1 - estimation.share() - (caps.selfSet() ? Activity.SHARE : 0);
+        double forKeys = 1
+                - estimation.share()
+                - (caps.selfSet() ? Activity.SHARE : 0)
+                - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
             int points = key.caps().beside(caps).points();
             parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points));
@@ -101,6 +104,10 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 parts.addAll(
                         tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key), caps, versions));
             }
+        }
+        int mostSampled = DelaySample.most(caps.points());
+        for (double share : Delays.shares(versions, estimation.groups(keys.getFirst()))) {
+            parts.add(new Part(mostSampled / Math.sqrt(share), mostSampled));
         }
         if (caps.selfSet()) {
             parts.add(new Part(Math.sqrt(Activity.LEVELS / Activity.SHARE), Activity.LEVELS));

@@ -163,6 +163,11 @@ public record Calibration(
         if (keyIndex == Activity.KEY_INDEX) {
             return scales.getLast();
         }
+        if (Delays.positionOf(keyIndex) >= 0) {
+            int count = Delays.shares(versions(), parameters.estimation().groups(parameters.keys().getFirst())).size();
+            int first = scales.size() - (parameters.caps().selfSet() ? 1 : 0) - count;
+            return scales.get(first + Objects.checkIndex(Delays.positionOf(keyIndex), count));
+        }
         int position = floors.size() + (Tallies.isOfGroup(keyIndex) ? 1 : 0);
         for (int earlier = 0; earlier < Tallies.keyIndexOf(keyIndex); earlier++) {
             position += parameters.estimation().groups(parameters.keys().get(earlier)) ? 2 : 1;

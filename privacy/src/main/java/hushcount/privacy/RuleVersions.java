@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 3;
+    private static final int NEWEST_ESTIMATOR = 4;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -49,6 +49,11 @@ public record RuleVersions(int capRule, int estimator) {
     /** The first two estimators take every day to have begun at midnight. */
     public boolean estimatesFollowLateStart() {
         return estimator >= 3;
+    }
+
+    /** The first three estimators keep no {@link Delays}, so their days' periods have no mark for them. */
+    public boolean measuresDelays() {
+        return estimator >= 4;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */

@@ -62,7 +62,24 @@ class AccountantTest {
             }
             spent[key] *= Math.pow(Budget.of(parameters).multiplier(), 2);
         }
-        assertThat(spent).containsExactly(new double[] {0.7, 0.2, 0.1}, within(1e-12));
+        // Each pays for the delays in proportion to its share.
+        double left = 1 - Delays.SHARE;
+        assertThat(spent).containsExactly(new double[] {0.7 * left, 0.2 * left, 0.1 * left}, within(1e-12));
+        assertThat(spentOnDelays(calibration, List.of(), List.of("US")) * Math.pow(Budget.of(parameters).multiplier(), 2))
+                .isCloseTo(Delays.SHARE, within(1e-12));
+    }
+
+    /** The squared shift of a listener whose 4 sampled events are in one minute, delay class and group. */
+    @SafeVarargs
+    private static double spentOnDelays(Calibration calibration, List<String>... groups) {
+        double spent = 0;
+        for (List<String> group : groups) {
+            for (byte[] key : List.of(Delays.sampleKey(group), Delays.classKey(group, 3))) {
+                spent += Math.pow(4 / calibration.scale(KeyCodec.keyIndex(key, 0)), 2);
+                assertThat(calibration.floor(KeyCodec.keyIndex(key, 0))).isEqualTo(Long.MAX_VALUE);
+            }
+        }
+        return spent;
     }
 
     @Test
@@ -70,7 +87,8 @@ class AccountantTest {
         Parameters parameters = Fixtures.plain(Caps.DEFAULT);
         Calibration calibration = Calibration.of(parameters);
         double spent = 120 / Math.pow(calibration.scale(0), 2)
-                + Activity.LEVELS / Math.pow(calibration.scale(Activity.KEY_INDEX), 2);
+                + Activity.LEVELS / Math.pow(calibration.scale(Activity.KEY_INDEX), 2)
+                + spentOnDelays(calibration, List.of());
         assertThat(1 / Math.sqrt(spent)).isCloseTo(Budget.of(parameters).multiplier(), within(1e-12));
         assertThat(calibration.floor(Activity.KEY_INDEX)).isEqualTo(Long.MAX_VALUE);
     }

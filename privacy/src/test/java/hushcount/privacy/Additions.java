@@ -9,6 +9,8 @@ final class Additions implements Admission.Sink {
     /** By level and minute. */
     final long[][] activity = new long[Activity.LEVELS][MINUTES];
 
+    int sampledForDelays;
+
     private int minute;
 
     /** Returns a bit for each key index that counts the event. */
@@ -29,5 +31,10 @@ final class Additions implements Admission.Sink {
     @Override
     public void reach(int level) {
         activity[level][minute]++;
+    }
+
+    @Override
+    public void sampleDelay() {
+        sampledForDelays++;
     }
 }

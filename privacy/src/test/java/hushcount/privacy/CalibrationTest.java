@@ -15,7 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected numbers come from a model that inverts the tree's dense matrix with NumPy and SciPy. */
 class CalibrationTest {
-    private final Calibration calibration = Calibration.of(Fixtures.plain());
+    /** The model gives the whole budget to the keys, so it has no {@link Delays}. */
+    private static final RuleVersions WITHOUT_DELAYS = new RuleVersions(3, 3);
+
+    private final Calibration calibration = Calibration.of(Fixtures.plain(), WITHOUT_DELAYS);
 
     @Test
     void levelSharesAndTailAgreeWithTheModel() {
@@ -52,7 +55,7 @@ class CalibrationTest {
 
     @Test
     void aRollupsNoiseGrowsAsItsShareShrinks() {
-        Calibration split = Calibration.of(Fixtures.plain(new Caps(256, 4, 0), new KeySpec(List.of("track"), 0.2)));
+        Calibration split = Calibration.of(Fixtures.plain(new Caps(256, 4, 0), new KeySpec(List.of("track"), 0.2)), WITHOUT_DELAYS);
         assertThat(split.stddev(0, 700)).isCloseTo(calibration.stddev(0, 700) / Math.sqrt(0.8), withinPercentage(0.05));
         assertThat(split.stddev(1, 700)).isCloseTo(calibration.stddev(0, 700) / Math.sqrt(0.2), withinPercentage(0.05));
     }

@@ -66,4 +66,9 @@ class FirstPlayTest implements Admission.Sink {
     public void reach(int level) {
         reserved++;
     }
+
+    @Override
+    public void sampleDelay() {
+        reserved++;
+    }
 }

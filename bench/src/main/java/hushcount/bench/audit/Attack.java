@@ -20,14 +20,17 @@ final class Attack {
 
     private final Game game;
     private final List<Clue> clues = new ArrayList<>();
+    private final double shiftOfScores;
     private final double shift;
 
     Attack(Game game, Calibration calibration, Covariance covariance) {
         this.game = game;
-        List<byte[]> keys = game.keysOf(0);
+        List<byte[]> keys = new ArrayList<>(game.keysOf(0));
+        int scored = keys.size();
+        keys.addAll(game.delayKeys());
         List<Reading> with = game.play(0, 1, _ -> true, keys);
         List<Reading> without = game.play(0, 1, _ -> false, keys);
-        double squaredShift = 0;
+        double[] squaredShifts = new double[keys.size()];
         for (int key = 0; key < keys.size(); key++) {
             double[] moved = difference(with.get(key), without.get(key));
             if (Arrays.stream(moved).anyMatch(value -> value != 0)) {
@@ -35,11 +38,14 @@ final class Attack {
                 double[] weights = Arrays.stream(covariance.solve(moved))
                         .map(weight -> weight / (scale * scale))
                         .toArray();
-                clues.add(new Clue(key, weights));
-                squaredShift += Covariance.dot(weights, moved, moved.length);
+                squaredShifts[key] = Covariance.dot(weights, moved, moved.length);
+                if (key < scored) {
+                    clues.add(new Clue(key, weights));
+                }
             }
         }
-        shift = Math.sqrt(squaredShift);
+        shiftOfScores = Math.sqrt(Arrays.stream(squaredShifts, 0, scored).sum());
+        shift = Math.sqrt(Arrays.stream(squaredShifts).sum());
     }
 
     /** How far the target moves all values together, in stated standard deviations. It is exact, not estimated. */
@@ -47,12 +53,17 @@ final class Attack {
         return shift;
     }
 
+    /** The same for the values that the trials read, which leave out {@link Game#delayKeys}. */
+    double shiftOfScores() {
+        return shiftOfScores;
+    }
+
     int keysRead() {
         return clues.size();
     }
 
     /**
-     * Each trial's score. If all is well it is standard normal without the target, and higher by {@link #shift} with it.
+     * Each trial's score. If all is well it is standard normal without the target, and higher by {@link #shiftOfScores} with it.
      * A listed key gives the target away. The target is present in odd trials.
      */
     double[] scores(long seed, int trials) {
@@ -69,7 +80,7 @@ final class Attack {
             for (int minute = 0; minute < weights.length; minute++) {
                 sum += weights[minute] * reading.excess(minute);
             }
-            scores[at / clues.size()] += sum / shift;
+            scores[at / clues.size()] += sum / shiftOfScores;
         }
         return scores;
     }

@@ -37,7 +37,8 @@ final class Audit {
     }
 
     Attack attack(Bug bug) {
-        return new Attack(new Game(scenario, calibration, bug), calibration, covariance);
+        Calibration stated = bug.stated(calibration);
+        return new Attack(new Game(scenario, stated, bug), stated, covariance);
     }
 
     /** Runs as many trials as it takes to read about this many keys. */
@@ -58,7 +59,7 @@ final class Audit {
                 Bounds.of(
                         everyOther(scores, 0),
                         everyOther(scores, 1),
-                        attack.shift(),
+                        attack.shiftOfScores(),
                         scenario.parameters().delta()));
     }
 

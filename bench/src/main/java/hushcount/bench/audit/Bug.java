@@ -2,6 +2,10 @@ package hushcount.bench.audit;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Delays;
+import hushcount.privacy.Parameters;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A fault that the audit must catch. Each is planted in what the product is handed, so the product has no hook for it. */
 enum Bug {
@@ -15,7 +19,27 @@ enum Bug {
     /** The ledger comes back from a crash without its listeners. */
     FORGOTTEN_CAPS,
     /** Keys are listed one standard deviation above the floor. */
-    LOW_THRESHOLD;
+    LOW_THRESHOLD,
+    /** The accountant takes a listener to add one event to the {@link Delays}, however many points the caps allow. */
+    DELAYS_PRICED_FOR_ONE_EVENT;
+
+    /** The plan that analysts are told of. */
+    Calibration stated(Calibration right) {
+        if (this != DELAYS_PRICED_FOR_ONE_EVENT) {
+            return right;
+        }
+        Parameters parameters = right.parameters();
+        Caps caps = parameters.caps();
+        List<Double> ofOnePoint = Calibration.of(
+                        parameters.withCaps(new Caps(1, 1, 0, caps.repeats(), caps.selfSetting())))
+                .scales();
+        // The tallies' and the activity's scales do not depend on the points, so only the delays' change.
+        int keys = parameters.keys().size();
+        List<Double> scales = Stream.concat(right.scales().stream().limit(keys), ofOnePoint.stream().skip(keys))
+                .toList();
+        return new Calibration(
+                parameters, right.levelShares(), right.z(), right.anchorZ(), scales, right.floors(), right.preferredKeys());
+    }
 
     Calibration inLedger(Calibration right) {
         Caps caps = right.parameters().caps();

@@ -3,6 +3,7 @@ package hushcount.bench.audit;
 import hushcount.bench.audit.Scenario.Play;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A day with many trials, each with its own target, tracks and region, and so with its own noise. Other listeners leave
@@ -73,6 +75,16 @@ final class Game {
         return keys;
     }
 
+    /** The {@link Delays} that the first trial's target can move. Trials share half of them, so only a rehearsal reads them. */
+    List<byte[]> delayKeys() {
+        boolean grouped = !scenario.parameters().estimation().by().isEmpty();
+        return (grouped ? Stream.of(List.<String>of(), List.of("R0")) : Stream.of(List.<String>of()))
+                .flatMap(group -> Stream.concat(
+                        Stream.of(Delays.sampleKey(group)),
+                        IntStream.range(0, Delays.CLASSES).mapToObj(delayClass -> Delays.classKey(group, delayClass))))
+                .toList();
+    }
+
     /** Plays the day under the secret that the seed gives, and reads these keys. */
     List<Reading> play(long seed, int trials, IntPredicate present, List<byte[]> keys) {
         try (Pipeline day = new Pipeline(calibration, bug, seed)) {
@@ -108,12 +120,13 @@ final class Game {
         return events.finish();
     }
 
-    /** The ids are small, so every capped event asks to be tallied. */
+    /** The ids are small, so every capped event asks to be tallied. Events that need not be early are delayed. */
     private EventBatch target(int trial, int sent, List<Play> plays) {
         EventBatch.Writer events = new EventBatch.Writer(scenario.parameters().fields());
         int id = sent << Short.SIZE;
         for (Play play : plays) {
-            events.add(trial * SPREAD, 0, id++, Pipeline.millis(Math.max(sent, play.minute())))
+            int ownMinute = play.minute() > sent ? play.minute() : sent - Delays.SMALLEST_MINUTES;
+            events.add(trial * SPREAD, 0, id++, Pipeline.millis(ownMinute))
                     .value(trial + "/" + play.track())
                     .value("R" + trial);
         }

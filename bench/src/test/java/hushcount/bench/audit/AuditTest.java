@@ -3,6 +3,7 @@ package hushcount.bench.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.privacy.Delays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,22 @@ class AuditTest {
         assertThat(defaults.attack(Bug.NONE).shift())
                 .isBetween(0.99 * defaults.allowedShift(), defaults.allowedShift());
         assertThat(defaults.attack(Bug.CAP_OFF_BY_ONE).shift()).isGreaterThan(defaults.allowedShift());
+    }
+
+    @Test
+    void delaysThatArePricedForOneEventPassTheBudget() {
+        Audit defaults = new Audit(Scenario.DEFAULTS);
+        assertThat(defaults.attack(Bug.DELAYS_PRICED_FOR_ONE_EVENT).shift()).isGreaterThan(defaults.allowedShift());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ONE_PLAY", "DEFAULTS"})
+    void theWorstListenerSpendsTheDelaysShareAndNoMore(Scenario scenario) {
+        Audit audit = new Audit(scenario);
+        Attack attack = audit.attack(Bug.NONE);
+        double share = (Math.pow(attack.shift(), 2) - Math.pow(attack.shiftOfScores(), 2))
+                / Math.pow(audit.allowedShift(), 2);
+        assertThat(share).isBetween(0.99 * Delays.SHARE, Delays.SHARE);
     }
 
     /** Pacing puts some of its points off, so it gets less close. */

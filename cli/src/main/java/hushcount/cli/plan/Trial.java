@@ -125,6 +125,10 @@ public final class Trial implements Bounding {
         public void reach(int level) {
             activity.incrementAndGet(level * MINUTES + minute);
         }
+
+        /** A forecast takes every event to be on time, and no count or estimate reads the delays. */
+        @Override
+        public void sampleDelay() {}
     }
 
     /**

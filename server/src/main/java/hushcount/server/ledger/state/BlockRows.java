@@ -2,8 +2,10 @@ package hushcount.server.ledger.state;
 
 import static hushcount.server.ledger.table.EventBlock.CAPACITY;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
+import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
@@ -11,8 +13,11 @@ import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
 import hushcount.server.identity.Genesis;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.EventColumns;
 import hushcount.wire.SipHash;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Notes what a block's events add to their keys and to the reserved ones, and then adds it to the outflow.
@@ -22,18 +27,22 @@ import java.util.Arrays;
  */
 final class BlockRows implements Admission.Sink {
     private static final int EVENTS_IN_GROUP = 128;
-    /** In place of a key index. */
+    // In place of a key index.
     private static final int ACTIVITY = -1;
+    private static final int DELAY = -2;
 
-    private static final int MOST_NOTES = CAPACITY * (Parameters.MAX_KEYS + Activity.LEVELS);
+    private static final int MOST_NOTES = CAPACITY * (Parameters.MAX_KEYS + Activity.LEVELS + 1);
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record HashedKey(byte[] bytes, long hash) {}
 
     private final Genesis.HashKey countKey;
+    private final EventColumns events;
     private final BlockKeys keys;
     private final Outflow outflow;
     private final HashedKey[] levels;
+    private final HashedKey delaySample;
+    private final HashedKey[] delayClasses;
     /** By key index and tier: the tallies over everyone. */
     private final HashedKey[][] totals;
     /** The same for preferred keys. */
@@ -52,11 +61,16 @@ final class BlockRows implements Admission.Sink {
     private final ByteWriter tallyKey = new ByteWriter();
     private int event;
 
-    BlockRows(Genesis.HashKey countKey, BlockKeys keys, Outflow outflow) {
+    BlockRows(Genesis.HashKey countKey, EventColumns events, BlockKeys keys, Outflow outflow) {
         this.countKey = countKey;
+        this.events = events;
         this.keys = keys;
         this.outflow = outflow;
         this.levels = Activity.keys().stream().map(this::hashed).toArray(HashedKey[]::new);
+        this.delaySample = hashed(Delays.sampleKey(List.of()));
+        this.delayClasses = IntStream.range(0, Delays.CLASSES)
+                .mapToObj(delayClass -> hashed(Delays.classKey(List.of(), delayClass)))
+                .toArray(HashedKey[]::new);
         this.totals = totals(false);
         this.preferredTotals = totals(true);
     }
@@ -76,7 +90,7 @@ final class BlockRows implements Admission.Sink {
         return new HashedKey(key, SipHash.hash64(countKey.k0(), countKey.k1(), key));
     }
 
-    /** Names the event that {@link #tally} and {@link #reach} are about. */
+    /** Names the event that {@link #tally}, {@link #reach} and {@link #sampleDelay} are about. */
     void turnTo(int eventInBlock) {
         event = eventInBlock;
     }
@@ -95,6 +109,11 @@ final class BlockRows implements Admission.Sink {
     @Override
     public void reach(int level) {
         tally(ACTIVITY, level);
+    }
+
+    @Override
+    public void sampleDelay() {
+        tally(DELAY, 0);
     }
 
     /** Adds the rows of an event that counts in a later minute. It must be the last that was noted. */
@@ -139,21 +158,47 @@ final class BlockRows implements Admission.Sink {
         int note = firstNote;
         for (; note < notes && noteEvents[note] < endEvent; note++) {
             int key = noteKeys[note];
-            HashedKey[][] tallies = keys.isPreferred(noteEvents[note], book) ? preferredTotals : totals;
-            HashedKey reserved = key == ACTIVITY ? levels[noteSteps[note]] : tallies[key][noteSteps[note]];
-            outflow.add(minute, reserved.hash(), reserved.bytes(), 0, reserved.bytes().length);
-            if (key != ACTIVITY && book.hasGroups(key)) {
-                addGroupsTally(book, minute, note, reserved.bytes());
+            switch (key) {
+                case ACTIVITY -> add(minute, levels[noteSteps[note]]);
+                case DELAY -> addDelay(book, minute, noteEvents[note]);
+                default -> addTally(book, minute, noteEvents[note], key, noteSteps[note]);
             }
         }
         return note;
     }
 
-    /** Its key ends with the same fields of the tier as that of the tally over everyone. */
-    private void addGroupsTally(CompiledDayRules book, int minute, int note, byte[] total) {
+    private void addTally(CompiledDayRules book, int minute, int sampled, int key, int tier) {
+        HashedKey total = (keys.isPreferred(sampled, book) ? preferredTotals : totals)[key][tier];
+        add(minute, total);
+        if (book.hasGroups(key)) {
+            addForGroup(book, minute, sampled, Tallies.indexOfTier(tier, key, true), total.bytes());
+        }
+    }
+
+    private void addDelay(CompiledDayRules book, int minute, int sampled) {
+        addDelayKey(book, minute, sampled, delaySample);
+        int delayClass = Delays.classOf(Minutes.of(events.timesMillis[sampled]), minute);
+        if (delayClass != Delays.NOT_DELAYED) {
+            addDelayKey(book, minute, sampled, delayClasses[delayClass]);
+        }
+    }
+
+    private void addDelayKey(CompiledDayRules book, int minute, int sampled, HashedKey total) {
+        add(minute, total);
+        if (book.hasGroups(0)) {
+            addForGroup(book, minute, sampled, Delays.indexByGroup(KeyCodec.keyIndex(total.bytes(), 0)), total.bytes());
+        }
+    }
+
+    private void add(int minute, HashedKey reserved) {
+        outflow.add(minute, reserved.hash(), reserved.bytes(), 0, reserved.bytes().length);
+    }
+
+    /** The key of the event's group ends with the same fields as that over everyone. */
+    private void addForGroup(CompiledDayRules book, int minute, int sampled, int keyIndex, byte[] total) {
         tallyKey.clear();
-        tallyKey.writeByte(Tallies.indexOfTier(noteSteps[note], noteKeys[note], true));
-        keys.writeGroup(noteEvents[note], book, tallyKey);
+        tallyKey.writeByte(keyIndex);
+        keys.writeGroup(sampled, book, tallyKey);
         tallyKey.writeRaw(total, 1, total.length - 1);
         long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
         outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());

@@ -50,7 +50,7 @@ final class Judge {
         this.days = days;
         this.outflow = outflow;
         this.keys = new BlockKeys(countKey, block);
-        this.rows = new BlockRows(countKey, keys, outflow);
+        this.rows = new BlockRows(countKey, events, keys, outflow);
     }
 
     /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */

@@ -4,6 +4,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
+import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
@@ -105,6 +106,11 @@ final class ReferenceLedger {
             public void reach(int level) {
                 count(minute, Activity.KEY_INDEX + ":" + level);
             }
+
+            @Override
+            public void sampleDelay() {
+                addDelay(event, day, minute);
+            }
         };
         int ofDay = Minutes.ofDay(minute);
         CapRule.Fit fit = admission.fit(ofDay, Minutes.of(event.timeMillis()) - Minutes.firstOf(day.day()), event.id());
@@ -131,14 +137,31 @@ final class ReferenceLedger {
 
     private void addTally(Event event, DayRules day, int minute, int keyIndex, int tier, boolean preferred) {
         Parameters parameters = day.calibration().parameters();
+        for (List<String> group : groupsOf(event, parameters, keyIndex)) {
+            countReserved(minute, Tallies.keys(parameters, keyIndex, group, preferred).get(tier));
+        }
+    }
+
+    private void addDelay(Event event, DayRules day, int minute) {
+        int delayClass = Delays.classOf(Minutes.of(event.timeMillis()), minute);
+        for (List<String> group : groupsOf(event, day.calibration().parameters(), 0)) {
+            countReserved(minute, Delays.sampleKey(group));
+            if (delayClass != Delays.NOT_DELAYED) {
+                countReserved(minute, Delays.classKey(group, delayClass));
+            }
+        }
+    }
+
+    private static List<List<String>> groupsOf(Event event, Parameters parameters, int keyIndex) {
         List<List<String>> groups = new ArrayList<>(List.of(List.of()));
         if (parameters.estimation().groups(parameters.keys().get(keyIndex))) {
             groups.add(parameters.estimation().by().stream().map(event::valueOf).toList());
         }
-        for (List<String> group : groups) {
-            byte[] key = Tallies.keys(parameters, keyIndex, group, preferred).get(tier);
-            count(minute, KeyCodec.keyIndex(key, 0) + ":" + String.join("/", KeyCodec.decode(key)));
-        }
+        return groups;
+    }
+
+    private void countReserved(int minute, byte[] key) {
+        count(minute, KeyCodec.keyIndex(key, 0) + ":" + String.join("/", KeyCodec.decode(key)));
     }
 
     private void count(int minute, String key) {

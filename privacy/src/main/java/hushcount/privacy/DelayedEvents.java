@@ -1,0 +1,121 @@
+package hushcount.privacy;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the published {@link Delays} of everyone or of one group say of a period. All figures are in sampled events.
+ *
+ * @param counted those that were counted in the period
+ * @param movedIn those of them that happened before it
+ * @param movedOut those that happened in the period and were counted after it
+ */
+public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
+    public static final DelayedEvents NONE = new DelayedEvents(Noisy.ZERO, Noisy.ZERO, Noisy.ZERO);
+
+    /** Events are many from this share of the period's on. That is three minutes of an hour. */
+    private static final double MANY = 0.05;
+
+    /** Fewer sampled events than this are never many, even without noise. */
+    private static final int FEWEST = 5;
+
+    /** In standard deviations. Noise alone marks about one period in 16,000. */
+    private static final double SURE = 4;
+
+    /** A published figure, or a sum of such, and the variance of its noise. */
+    public record Noisy(double value, double variance) {
+        public static final Noisy ZERO = new Noisy(0, 0);
+
+        /** The noises must be independent, as those of different keys or days are. */
+        public Noisy plus(Noisy other) {
+            return new Noisy(value + other.value, variance + other.variance);
+        }
+
+        public Noisy times(double factor) {
+            return new Noisy(factor * value, factor * factor * variance);
+        }
+
+        private double reach() {
+            return SURE * Math.sqrt(variance);
+        }
+    }
+
+    /**
+     * The events of one delay class that were counted after one minute and up to another.
+     *
+     * @param weight the part of them that is taken to have crossed the period's edge
+     */
+    public record Arrivals(int delayClass, int after, int through, double weight) {}
+
+    /**
+     * The arrivals within a period that may have happened before it. They are exact if the period starts on a quarter of an
+     * hour and no delay is over an hour, and otherwise they may include some more. Minutes count from one midnight.
+     *
+     * @param latenessMinutes the longest delay that is accepted
+     */
+    public static List<Arrivals> into(int first, int last, int latenessMinutes) {
+        List<Arrivals> arrivals = new ArrayList<>();
+        for (int delayClass = 0; delayClass < classesWithin(latenessMinutes); delayClass++) {
+            int through = Math.min(last, latestArrival(first - 1, delayClass, latenessMinutes));
+            if (through >= first) {
+                arrivals.add(new Arrivals(delayClass, first - 1, through, 1));
+            }
+        }
+        return arrivals;
+    }
+
+    /** The same for the arrivals after a period that may have happened in it. */
+    public static List<Arrivals> outOf(int first, int last, int latenessMinutes) {
+        List<Arrivals> arrivals = new ArrayList<>();
+        for (int delayClass = 0; delayClass < classesWithin(latenessMinutes); delayClass++) {
+            int after = Math.max(last, endOfQuarter(first, Delays.leastQuarters(delayClass) - 1));
+            int through = latestArrival(last, delayClass, latenessMinutes);
+            if (through > after) {
+                // Arrivals that take longer than the period also hold its neighbours' events.
+                double weight = Math.min(1, (last - first + 1.0) / (through - after));
+                arrivals.add(new Arrivals(delayClass, after, through, weight));
+            }
+        }
+        return arrivals;
+    }
+
+    /** How many classes, from the first on, can hold events under this lateness. */
+    public static int classesWithin(int latenessMinutes) {
+        return Delays.classOf(Delays.QUARTER_MINUTES - 1, Delays.QUARTER_MINUTES - 1 + latenessMinutes) + 1;
+    }
+
+    private static int latestArrival(int ownMinute, int delayClass, int latenessMinutes) {
+        return Math.min(ownMinute + latenessMinutes, endOfQuarter(ownMinute, Delays.mostQuarters(delayClass)));
+    }
+
+    /** The last minute of the quarter of an hour that is so many after this minute's. */
+    private static int endOfQuarter(int minute, int quartersLater) {
+        return (Math.floorDiv(minute, Delays.QUARTER_MINUTES) + quartersLater + 1) * Delays.QUARTER_MINUTES - 1;
+    }
+
+    /** Adds another day's part. */
+    public DelayedEvents plus(DelayedEvents other) {
+        return new DelayedEvents(counted.plus(other.counted), movedIn.plus(other.movedIn), movedOut.plus(other.movedOut));
+    }
+
+    /** Whether many events moved into the period or out of it, beyond what noise explains. */
+    public boolean areMany() {
+        return isMany(movedIn) || isMany(movedOut);
+    }
+
+    /**
+     * The same for a group. One that is too small to show a delay shares everyone's, and one that is large enough to rule it
+     * out does not, so an outage in one country leaves the other large ones unmarked.
+     */
+    public boolean areManyBeside(DelayedEvents everyones) {
+        return areMany() || (everyones.areMany() && !(isSurelyFew(movedIn) && isSurelyFew(movedOut)));
+    }
+
+    private boolean isMany(Noisy moved) {
+        return moved.value > moved.reach() && moved.value >= Math.max(FEWEST, MANY * counted.value);
+    }
+
+    private boolean isSurelyFew(Noisy moved) {
+        return moved.value + moved.reach() + FEWEST < MANY * (counted.value - counted.reach());
+    }
+}
