@@ -550,7 +550,10 @@ components:
         change_saturated: {type: [boolean, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
         missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
+        delayed: {description: "Whether many delayed events moved into the change's period or out of it. Null if one of its days has an estimator_version under 4.", type: [boolean, "null"]}
+        delayed_as_of: {description: The last release whose events delayed takes in. It moves on until the lateness has passed., type: [string, "null"], format: date-time}
         listed: {type: boolean}
+        unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
     GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
     Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
@@ -562,13 +565,15 @@ components:
         movement: {description: period_events less earlier_events., type: [integer, "null"]}
         movement_low: {description: "With movement_high, a 95% interval. Null if an estimate is saturated.", type: [integer, "null"]}
         movement_high: {type: [integer, "null"]}
-        moved: {description: True for those chosen at a false discovery rate of 5%., type: [boolean, "null"]}
+        moved: {description: "True for those chosen at a false discovery rate of 5%. Null if a period is delayed.", type: [boolean, "null"]}
         period_events: {type: [integer, "null"]}
         earlier_events: {type: [integer, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
         minute: {$ref: "#/components/schemas/Time"}
         earlier_minute: {$ref: "#/components/schemas/Time"}
         saturated: {description: "One period's estimate could be several times off. Null if a change is.", type: [boolean, "null"]}
+        delayed: {description: Whether many delayed events moved into either period or out of it., type: [boolean, "null"]}
+        delayed_as_of: {description: The last release whose events delayed takes in., type: [string, "null"], format: date-time}
     Marker:
       description: Ends a minute of the stream.
       type: object

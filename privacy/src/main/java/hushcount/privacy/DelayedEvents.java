@@ -11,8 +11,6 @@ import java.util.List;
  * @param movedOut those that happened in the period and were counted after it
  */
 public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
-    public static final DelayedEvents NONE = new DelayedEvents(Noisy.ZERO, Noisy.ZERO, Noisy.ZERO);
-
     /** Events are many from this share of the period's on. That is three minutes of an hour. */
     private static final double MANY = 0.05;
 

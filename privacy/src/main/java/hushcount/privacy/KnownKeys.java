@@ -40,6 +40,9 @@ public final class KnownKeys {
     /** Noise alone passes this on one day in a million. */
     private static final double LOWEST_THRESHOLD = 5.5;
 
+    /** Noise alone passes this at one of a day's minutes for fewer than one key in 500 million. */
+    private static final double CONFIRMING_THRESHOLD = 7;
+
     /** How many new releases that nobody plays are listed in a day, on average. */
     private static final double FALSE_RELEASES = 0.1;
 
@@ -86,6 +89,16 @@ public final class KnownKeys {
      */
     public static boolean canList(Parameters parameters) {
         return parameters.lookups() == Lookups.ANY && parameters.epsilon() < Parameters.EXACT_EPSILON;
+    }
+
+    /** Whether the rows of days with these settings say if noise alone may have listed their key. */
+    public static boolean marksUnconfirmed(Parameters parameters) {
+        return canList(parameters) && parameters.versions().marksUnconfirmedKeys();
+    }
+
+    /** The published count from which a key has surely been played. The thresholds of some known keys lie below it. */
+    public static double confirmingCount(Calibration calibration, int keyIndex, int minute) {
+        return CONFIRMING_THRESHOLD * calibration.stddev(keyIndex, minute);
     }
 
     /** The first minute of the day, from this one on, at which known keys are tested. Its noise is among the least. */

@@ -56,6 +56,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 4;
     }
 
+    /** Under the first three estimators, a known key that noise alone may have listed is not marked, and is ranked. */
+    boolean marksUnconfirmedKeys() {
+        return estimator >= 4;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

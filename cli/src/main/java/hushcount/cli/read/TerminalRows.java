@@ -2,6 +2,7 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Table;
 import hushcount.formats.Json;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** An answer's rows, made narrow enough for a terminal, and what a reader must know about them. */
 record TerminalRows(List<JsonNode> rows) {
     private static final List<String> COVERAGE = List.of("change_since", "missing_minutes");
+    private static final List<String> DELAY = List.of("delayed", "delayed_as_of");
     /** Answers end with the catalogue's columns, and a reader looks for them first. */
     private static final List<String> NAMES = List.of("title", "artist");
 
@@ -20,7 +22,9 @@ record TerminalRows(List<JsonNode> rows) {
             List.of("estimate_low", "estimate_high", "refused_percent", "saturated");
 
     Table table() {
-        boolean gaps = hasGaps();
+        List<String> needless = new ArrayList<>(hasGaps() ? List.of() : COVERAGE);
+        needless.addAll(anyIs("delayed") ? List.of() : DELAY);
+        needless.addAll(anyIs("unconfirmed") ? List.of() : List.of("unconfirmed"));
         List<String> names = NAMES.stream()
                 .filter(name -> rows.stream().anyMatch(row -> row.has(name)))
                 .toList();
@@ -34,11 +38,13 @@ record TerminalRows(List<JsonNode> rows) {
                     shown.put(prefix + "estimate_range", range(row, prefix));
                 } else if (name.equals(prefix + "refused_percent")) {
                     shown.put("refused %", value.isNull() ? "" : value.asString());
+                } else if (name.equals("moved") && row.path("delayed").asBoolean(false)) {
+                    shown.put(name, "delayed");
                 } else if (name.equals("moved") && isSaturated(row, "")) {
                     shown.put(name, "saturated");
                 } else if (!ABOUT_ESTIMATE.contains(name.replaceFirst("^change_", ""))
                         && (prefix.isEmpty() || !ABOUT_COUNT.contains(name))
-                        && (gaps || !COVERAGE.contains(name))) {
+                        && !needless.contains(name)) {
                     shown.set(name, value);
                 }
             });
@@ -74,7 +80,19 @@ record TerminalRows(List<JsonNode> rows) {
             notes.add(
                     "A change covers only part of its period: it starts after change_since, and missing_minutes have no release.");
         }
+        if (anyIs("delayed")) {
+            notes.add(
+                    "Where delayed is true, many events arrived late and count in another period than their own, so a rise or fall"
+                            + " may be the feed's.");
+        }
+        if (anyIs("unconfirmed")) {
+            notes.add("Where unconfirmed is true, the count may be noise alone: perhaps nobody played that key.");
+        }
         return notes.build();
+    }
+
+    private boolean anyIs(String mark) {
+        return rows.stream().anyMatch(row -> row.path(mark).asBoolean(false));
     }
 
     private boolean hasGaps() {

@@ -28,6 +28,15 @@ class TerminalRowsTest {
     }
 
     @Test
+    void marksTakeRoomOnlyWhereARowHasOne() {
+        String marks = ", \"moved\": null, \"delayed\": %s, \"delayed_as_of\": \"then\", \"unconfirmed\": %<s";
+        assertThat(of(marks.formatted(false)).table().toString()).doesNotContain("delayed", "unconfirmed");
+        TerminalRows marked = of(marks.formatted(true));
+        assertThat(marked.table().toString()).containsSubsequence("delayed_as_of", "unconfirmed", "delayed", "then");
+        assertThat(String.join(" ", marked.notes().toList())).contains("arrived late", "noise alone");
+    }
+
+    @Test
     void aSaturatedOrPartialChangeSaysSo() {
         TerminalRows rows = of("""
                 , "change": 5, "change_estimate": 700, "change_estimate_low": -90, "change_estimate_high": null,

@@ -8,7 +8,9 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
+import hushcount.server.read.figure.ChanceListings;
 import hushcount.server.read.figure.DayFigures;
+import hushcount.server.read.figure.DelayMarks;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
@@ -60,6 +62,9 @@ public final class Listings {
     /** So many published counts of listed keys are read at a time. */
     private static final int VALUES_AT_ONCE = 100_000;
 
+    /** A ranking that lost rows to unconfirmed keys asks for so many times as many. */
+    private static final int MORE_ROWS = 4;
+
     private static final Comparator<Reading> LARGEST_RISE_FIRST =
             Comparator.comparingLong(Reading::rise).reversed().thenComparing(Reading::key, Arrays::compareUnsigned);
 
@@ -98,20 +103,42 @@ public final class Listings {
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n));
-        return table(new Stop(release, null), filter, Set.of(), readings.stream(), new DetailsRoom(room));
+        Stop stop = new Stop(release, null);
+        return table(stop, filter, Set.of(), ranked(stop, selection, filter, n), new DetailsRoom(room));
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        Stream<Reading> readings = period.spansDays()
-                ? risersOverDays(new Stop(period), selection, filter, n)
-                : readings(release, period, () -> largest(period.spans().getFirst(), filter, n)).stream();
-        return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings, new DetailsRoom(room));
+        Stop stop = new Stop(period);
+        return table(stop, filter, Set.of(Extra.CHANGE), ranked(stop, selection, filter, n), new DetailsRoom(room));
+    }
+
+    /** The keys that are largest or, with a period, rose most. The counters rank unconfirmed keys too, so it may ask again. */
+    private Stream<Reading> ranked(Stop stop, Selection selection, KeyFilter filter, int n) {
+        if (stop.spans().size() > 1) {
+            return rankEveryListed(stop, selection, filter, n);
+        }
+        for (int asked = n; ; asked = Math.min(MORE_ROWS * asked, CounterReader.MOST_TOP_ROWS)) {
+            int rows = asked;
+            List<Reading> largest =
+                    readings(stop.release(), stop.period(), () -> largest(stop.spans().getFirst(), filter, rows));
+            List<Reading> confirmed =
+                    largest.stream().filter(Listings::isRanked).limit(n).toList();
+            if (confirmed.size() == n || largest.size() < asked) {
+                return confirmed.stream();
+            }
+            if (asked == CounterReader.MOST_TOP_ROWS) {
+                return rankEveryListed(stop, selection, filter, n);
+            }
+        }
+    }
+
+    private static boolean isRanked(Reading reading) {
+        return !reading.unconfirmed();
     }
 
     /**
-     * The groups whose listed keys add up to most or, with a period, rose most. Keys that are not listed are left out. A search
+     * The groups whose listed keys add up to most or, with a period, rose most. Unlisted and unconfirmed keys are left out. A search
      * chooses among the catalogue's groups, such as artists, and never cuts one's sum down to the keys that it found.
      */
     public Table topGroups(Release release, @Nullable Period period, Selection selection, List<String> groupBy, int n) {
@@ -178,10 +205,10 @@ public final class Listings {
                 new DetailsRoom(room));
     }
 
-    /** The keys that are listed at the end of a stop, or of any of its days. */
+    /** The keys that are listed and confirmed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
         if (stop.spans().size() == 1) {
-            return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false);
+            return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false).filter(Listings::isRanked);
         }
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Bridge bridge = new Bridge(stop, stop.release().keys(), catalogue);
@@ -233,11 +260,12 @@ public final class Listings {
     private Stream<Map<String, String>> listedAt(Release release, Selection selection) {
         DayKeys day = release.keys();
         return StreamSupport.stream(new Pages(release, null, selection.in(day, catalogue)), false)
+                .filter(Listings::isRanked)
                 .map(reading -> day.decode(reading.key()));
     }
 
-    /** A key may lead over the whole period and on none of its days, so all are read. */
-    private Stream<Reading> risersOverDays(Stop stop, Selection selection, KeyFilter filter, int n) {
+    /** Over several days a key may lead on none of them, so all are read. */
+    private Stream<Reading> rankEveryListed(Stop stop, Selection selection, KeyFilter filter, int n) {
         int kept = Math.min(n, CounterReader.MOST_TOP_ROWS);
         room.reserve((long) kept * BYTES_PER_READING);
         PriorityQueue<Reading> best = new PriorityQueue<>(LARGEST_RISE_FIRST.reversed());
@@ -297,8 +325,14 @@ public final class Listings {
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         List<Row> rows = fetch.get();
         Span span = period == null ? new Span(null, release) : period.spans().getFirst();
-        DayFigures figures =
-                new DayFigures(lookUp, release, rows.stream().map(Row::key).toList(), span.minutes());
+        List<byte[]> keys = rows.stream().map(Row::key).toList();
+        DayFigures figures = new DayFigures(lookUp, release, keys, span.minutes());
+        DelayMarks delayMarks = new DelayMarks(lookUp, room, List.of(new Stop(release, period)), release, keys);
+        ChanceListings chanceListings = new ChanceListings(release, keys);
+        for (int i = 0; i < rows.size(); i++) {
+            chanceListings.offer(i, release.minute(), rows.get(i).count(), rows.get(i).waypoints().anchor());
+        }
+        chanceListings.resolve(lookUp);
         lookUp.finish();
         Integer since = span.since();
         return IntStream.range(0, rows.size())
@@ -311,17 +345,17 @@ public final class Listings {
                                     ? null
                                     : figures.change(
                                             i, since, release.minute(), row.earlier(), row.waypoints(), row.count());
-                    return period == null
-                            ? new Reading(row.key(), release.minute(), true, total, null, 0, false, null)
-                            : new Reading(
-                                    row.key(),
-                                    release.minute(),
-                                    true,
-                                    total,
-                                    change,
-                                    row.rise(),
-                                    true,
-                                    period.coverage());
+                    return new Reading(
+                            row.key(),
+                            release.minute(),
+                            true,
+                            chanceListings.isUnconfirmed(i, release.minute(), row.count()),
+                            total,
+                            period == null ? null : change,
+                            row.rise(),
+                            period != null,
+                            delayMarks.isDelayed(0, i),
+                            period == null ? null : period.coverage());
                 })
                 .toList();
     }

@@ -25,7 +25,6 @@ import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Sum;
 import hushcount.server.read.row.Table;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +102,7 @@ public final class LookUps {
                 stretches.stream().map(stretch -> stretch.readings.layout()).toList();
         FigureColumns figures = layouts.stream()
                 .map(RowLayout::figures)
-                .max(Comparator.comparingInt(some -> some.columns().size()))
+                .reduce(FigureColumns::with)
                 .orElseThrow();
         return withDetails(new Table(
                 Map.of(),

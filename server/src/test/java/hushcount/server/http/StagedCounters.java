@@ -18,6 +18,7 @@ import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,9 @@ final class StagedCounters implements CounterReader {
 
     private final NavigableMap<byte[], Surge> surges = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+    private final NavigableMap<byte[], NavigableMap<Integer, Long>> bursts =
+            new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
     void play(long perMinute, int keyIndex, String... values) {
         playsAMinute.put(KeyCodec.encode(keyIndex, List.of(values)), perMinute);
     }
@@ -58,6 +62,11 @@ final class StagedCounters implements CounterReader {
     /** From this minute since the epoch on, the key is played so many more times a minute. */
     void surge(int from, long perMinute, String... values) {
         surges.put(KeyCodec.encode(0, List.of(values)), new Surge(from, perMinute));
+    }
+
+    /** In this minute since the epoch, any key gets so many more events. */
+    void burst(int minute, long events, byte[] key) {
+        bursts.computeIfAbsent(key, _ -> new ConcurrentSkipListMap<>()).merge(minute, events, Long::sum);
     }
 
     void listFrom(int minute, String... values) {
@@ -88,6 +97,9 @@ final class StagedCounters implements CounterReader {
         int ofDay = Minutes.ofDay(minute);
         Surge surge = surges.getOrDefault(key, new Surge(0, 0));
         long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
+        for (long events : bursts.getOrDefault(key, Collections.emptyNavigableMap()).subMap(minute - ofDay, minute + 1).values()) {
+            extra += events;
+        }
         long perMinute = playsAMinute.getOrDefault(key, isCountedTally(key) ? TALLIED_A_MINUTE : 0);
         return publisher.publish(key, 0, key.length, ofDay, perMinute * (ofDay + 1) + extra);
     }

@@ -9,6 +9,7 @@ public final class Changes {
     private final FigureSum sum = new FigureSum();
     private boolean unknown;
     private boolean anyShown;
+    private boolean delayed;
     private long rise;
 
     public Changes(Stop stop) {
@@ -19,6 +20,7 @@ public final class Changes {
         sum.add(reading.change());
         unknown |= reading.lacksChange();
         anyShown |= reading.shownInPeriod();
+        delayed |= reading.delayed();
         rise += reading.rise();
     }
 
@@ -32,6 +34,11 @@ public final class Changes {
 
     public boolean anyShown() {
         return anyShown;
+    }
+
+    /** Whether any key's period is marked as delayed. */
+    public boolean delayed() {
+        return delayed;
     }
 
     public long rise() {

@@ -13,14 +13,37 @@ import org.jspecify.annotations.Nullable;
 public final class DayLookUp {
     private final DayFigures figures;
     private final Fetch counts;
+    private final ChanceListings chanceListings;
+    private final int keys;
+    private final int[] minutes;
 
     public DayLookUp(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
+        this.keys = keys.size();
+        this.minutes = minutes;
+        chanceListings = new ChanceListings(release, keys);
         figures = new DayFigures(lookUp, release, keys, minutes);
         counts = lookUp.ask(
                 release,
                 keys,
                 Arrays.stream(minutes)
                         .flatMap(minute -> IntStream.concat(figures.waypointMinutes(minute), IntStream.of(minute))));
+    }
+
+    /** Once the look-up has been awaited. It may ask and wait for more, but only for keys that are listed. */
+    public void findChanceListings(SteadyLookUp lookUp) {
+        for (int key = 0; key < keys && chanceListings.arePossible(); key++) {
+            for (int minute : minutes) {
+                Long count = counts.count(key, minute);
+                if (count != null && listed(key, minute)) {
+                    chanceListings.offer(key, minute, count, waypoints(key, minute).anchor());
+                }
+            }
+        }
+        chanceListings.resolve(lookUp);
+    }
+
+    boolean isUnconfirmed(int key, int minute) {
+        return chanceListings.isUnconfirmed(key, minute, shownCount(key, minute));
     }
 
     boolean listed(int key, int minute) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the figures of a read's keys at one stop, from its pieces in the order of their days. It allocates at the first. */
 public final class StopFigures {
-    private static final int BYTES_WHEN_EMPTY = 440;
+    private static final int BYTES_WHEN_EMPTY = 480;
     private static final int BYTES_PER_OPEN_SUM = 190;
 
     private final Stop stop;
@@ -17,6 +17,7 @@ public final class StopFigures {
     private final boolean withTotals;
     private final boolean withRises;
     private final BitSet listed = new BitSet(0);
+    private final BitSet unconfirmed = new BitSet(0);
     private final BitSet shownInPeriod = new BitSet(0);
     private @Nullable PackedFigures totals;
     private @Nullable PackedFigures changes;
@@ -64,6 +65,7 @@ public final class StopFigures {
             int ofPiece = key - piece.from();
             if (isLast) {
                 listed.set(key, day.listed(ofPiece, minute));
+                unconfirmed.set(key, day.isUnconfirmed(ofPiece, minute));
             }
             if (isLast && totals != null) {
                 totals.put(key, day.total(ofPiece, minute));
@@ -96,15 +98,17 @@ public final class StopFigures {
         }
     }
 
-    public Reading reading(int key, byte[] bytes) {
+    public Reading reading(int key, byte[] bytes, boolean delayed) {
         return new Reading(
                 bytes,
                 stop.release().minute(),
                 listed.get(key),
+                unconfirmed.get(key),
                 totals == null ? null : totals.get(key),
                 changes == null ? null : changes.get(key),
                 key < rises.length ? rises[key] : 0,
                 shownInPeriod.get(key),
+                delayed,
                 stop.coverage());
     }
 }

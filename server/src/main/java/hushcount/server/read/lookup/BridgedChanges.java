@@ -77,10 +77,12 @@ final class BridgedChanges {
                 total.key(),
                 total.minute(),
                 total.listed(),
+ total.unconfirmed(),
                 count,
                 changes.figure(),
                 unknown && count != null ? count.count().count() : changes.rise(),
                 changes.anyShown() || (unknown && count != null),
+                changes.delayed(),
                 stop.coverage());
     }
 

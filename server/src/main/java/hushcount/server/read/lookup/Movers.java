@@ -1,6 +1,7 @@
 package hushcount.server.read.lookup;
 
 import hushcount.formats.Minutes;
+import hushcount.formats.output.Column;
 import hushcount.privacy.Interval;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.figure.FigureSum;
@@ -9,6 +10,7 @@ import hushcount.server.read.figure.Reading;
 import hushcount.server.read.keys.KeyList;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Stop;
+import hushcount.server.read.row.FigureColumns;
 import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Table;
 import java.util.ArrayList;
@@ -32,10 +34,14 @@ public final class Movers {
     /** A row's movement, and its places in the lists that rank it. */
     public static final int HEAP_BYTES_PER_ROW = 100;
 
-    /** @param movement null unless it has a change in both periods */
+    /**
+     * @param movement null unless it has a change in both periods
+     * @param delayed whether either period is marked so
+     */
     private record Mover(
             Supplier<List<? extends @Nullable String>> labels,
             @Nullable Movement movement,
+            boolean delayed,
             double pValue) {}
 
     /** Like a {@code Sum}, it leaves out keys that are hidden, and is unknown if a listed one lacks a change. */
@@ -43,6 +49,7 @@ public final class Movers {
         final FigureSum earlier = new FigureSum();
         final FigureSum later = new FigureSum();
         boolean lacksChange;
+        boolean delayed;
 
         Sums(Readings readings, IntStream keys) {
             keys.forEach(key -> add(readings, key));
@@ -51,6 +58,7 @@ public final class Movers {
         private void add(Readings readings, int key) {
             Reading before = readings.at(0, key);
             Reading after = readings.at(1, key);
+            delayed |= before.delayed() || after.delayed();
             if (before.change() != null && after.change() != null) {
                 earlier.add(before.change());
                 later.add(after.change());
@@ -63,6 +71,8 @@ public final class Movers {
     private final Period earlier;
     private final Period later;
     private final int since;
+    /** None if neither period's days measure delays. */
+    private final List<Column> delayColumns;
 
     public Movers(Period earlier, Period later) {
         for (Period period : List.of(earlier, later)) {
@@ -78,6 +88,7 @@ public final class Movers {
         this.earlier = earlier;
         this.later = later;
         since = later.coverage().since();
+        delayColumns = delaysAsOf() >= 0 ? FigureColumns.DELAY : List.of();
     }
 
     public List<Stop> stops() {
@@ -92,7 +103,8 @@ public final class Movers {
                 movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
         return new Table(
                 Map.of("minute", Minutes.format(later.end().minute())),
-                Stream.concat(labels.stream().map(RowLayout::fieldColumn), RowLayout.MOVEMENT.stream())
+                Stream.of(labels.stream().map(RowLayout::fieldColumn).toList(), RowLayout.MOVEMENT, delayColumns)
+ .flatMap(List::stream)
                         .toList(),
                 movers.stream()
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
@@ -116,18 +128,22 @@ public final class Movers {
     private List<Mover> ofGroups(Readings readings, KeyList keys) {
         double correlation = correlation();
         return keys.groups().stream()
-                .map(group -> group.overlaps()
-                        ? new Mover(group::labels, null, 1)
-                        : mover(group::labels, new Sums(readings, group.keys()), correlation))
+                .map(group -> {
+                    Sums sums = new Sums(readings, group.keys());
+                    return group.overlaps()
+                        ? new Mover(group::labels, null, sums.delayed, 1)
+                        : mover(group::labels, sums, correlation);
+                })
                 .toList();
     }
 
     private static Mover mover(Supplier<List<? extends @Nullable String>> labels, Sums sums, double correlation) {
         if (sums.lacksChange || sums.later.figures() == 0) {
-            return new Mover(labels, null, 1);
+            return new Mover(labels, null, sums.delayed, 1);
         }
         Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
-        return new Mover(labels, movement, movement.pValue());
+        // A delay can explain a movement of any size.
+        return new Mover(labels, movement, sums.delayed, sums.delayed ? 1 : movement.pValue());
     }
 
     private static double largestPValueOfAMover(double[] sorted) {
@@ -169,7 +185,7 @@ public final class Movers {
     private @Nullable Object[] cells(Mover mover, boolean moved) {
         List<? extends @Nullable String> labels = mover.labels.get();
         int at = labels.size();
-        @Nullable Object[] cells = labels.toArray(new Object[at + RowLayout.MOVEMENT.size()]);
+        @Nullable Object[] cells = labels.toArray(new Object[at + RowLayout.MOVEMENT.size() + delayColumns.size()]);
         Movement movement = mover.movement;
         if (movement != null && !movement.withheld()) {
             cells[at] = movement.size();
@@ -177,7 +193,7 @@ public final class Movers {
                 Interval interval = Interval.ofRow(movement.size(), movement.stddev());
                 cells[at + 1] = interval.low();
                 cells[at + 2] = interval.high();
-                cells[at + 3] = moved;
+                cells[at + 3] = mover.delayed ? null : moved;
             }
             cells[at + 4] = movement.later();
             cells[at + 5] = movement.earlier();
@@ -186,6 +202,15 @@ public final class Movers {
         cells[at + 7] = later.end().minute();
         cells[at + 8] = earlier.end().minute();
         cells[at + 9] = movement == null ? null : movement.saturated();
+        if (!delayColumns.isEmpty()) {
+            boolean bothMeasured = earlier.delaysAsOf() >= 0 && later.delaysAsOf() >= 0;
+            cells[at + 10] = mover.delayed || bothMeasured ? mover.delayed : null;
+            cells[at + 11] = delaysAsOf();
+        }
         return cells;
+    }
+
+    private int delaysAsOf() {
+        return Math.max(earlier.delaysAsOf(), later.delaysAsOf());
     }
 }

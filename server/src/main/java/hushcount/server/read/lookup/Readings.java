@@ -4,6 +4,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.figure.DayLookUp;
+import hushcount.server.read.figure.DelayMarks;
 import hushcount.server.read.figure.Piece;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
@@ -39,6 +40,7 @@ public final class Readings {
     private final List<byte[]> keys;
     private final List<StopFigures> stops;
     private final Map<Integer, List<Part>> partsByDay;
+    private final DelayMarks delayMarks;
     private final long heapBytes;
 
     /**
@@ -73,8 +75,9 @@ public final class Readings {
         if (keys.size() * values > BULK_VALUES || Piece.heapBytesOf(pieces) > BULK_BYTES) {
             room.takeTurn();
         }
+        delayMarks = new DelayMarks(lookUp, room, stops, shown, keys);
         for (int batch = 0; batch < batches.size(); batch++) {
-            read(lookUp, batches.get(batch), batch == batches.size() - 1 ? lookUp::finish : lookUp::await);
+            read(lookUp, batches.get(batch), batch == batches.size() - 1);
         }
     }
 
@@ -84,7 +87,7 @@ public final class Readings {
         }
     }
 
-    private void read(SteadyLookUp lookUp, List<Piece> batch, Runnable await) {
+    private void read(SteadyLookUp lookUp, List<Piece> batch, boolean isLast) {
         List<DayLookUp> asked = batch.stream()
                 .map(piece -> new DayLookUp(
                         lookUp,
@@ -92,7 +95,11 @@ public final class Readings {
                         List.copyOf(keysOn(piece.day()).subList(piece.from(), piece.to())),
                         piece.minutes()))
                 .toList();
-        await.run();
+        lookUp.await();
+        asked.forEach(day -> day.findChanceListings(lookUp));
+        if (isLast) {
+            lookUp.finish();
+        }
         for (int i = 0; i < batch.size(); i++) {
             Piece piece = batch.get(i);
             for (Part part : Objects.requireNonNull(partsByDay.get(dayOf(piece.day())))) {
@@ -143,6 +150,6 @@ public final class Readings {
     }
 
     Reading at(int stop, int key) {
-        return stops.get(stop).reading(key, keys.get(key));
+        return stops.get(stop).reading(key, keys.get(key), delayMarks.isDelayed(stop, key));
     }
 }

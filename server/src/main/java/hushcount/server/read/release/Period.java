@@ -7,14 +7,18 @@ import hushcount.server.view.View.Unreadable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The published part of the time up to a release. Counts start again at midnight with independent noise, so a change
  * over several days is the sum of its spans, and so is its variance.
  */
 public final class Period {
+    private static final int UNMEASURED = -1;
+
     private final List<Span> spans;
     private final int length;
+    private final int delaysAsOf;
 
     /** A minute that is named must be within the cluster's history. */
     public static Period since(int minute, Release end) {
@@ -58,6 +62,49 @@ public final class Period {
     private Period(List<Span> spans, int length) {
         this.spans = spans;
         this.length = length;
+        delaysAsOf = spans.stream().map(Span::end).allMatch(Period::measuresDelays)
+                ? lastReleaseThatMayCountItsEvents()
+                : UNMEASURED;
+    }
+
+    private static boolean measuresDelays(Release release) {
+        return release.parameters().versions().measuresDelays();
+    }
+
+    /** The lateness is at most a day, so that release lies in the period's last day or in the next. */
+    private int lastReleaseThatMayCountItsEvents() {
+        int last = end().minute();
+        return IntStream.of(Minutes.day(last), Minutes.day(last) + 1)
+                .mapToObj(this::newestOf)
+                .flatMap(Optional::stream)
+                .filter(newest -> measuresDelays(newest) && last + newest.latenessMinutes() >= newest.firstOfDay())
+                .mapToInt(newest -> Math.min(newest.minute(), last + newest.latenessMinutes()))
+                .max()
+                .orElse(last);
+    }
+
+    private Optional<Release> newestOf(int day) {
+        return Release.newestOf(end().view(), day, Minutes.lastOf(day));
+    }
+
+    /** See {@link Coverage#delaysAsOf}. It is negative where that is null. */
+    public int delaysAsOf() {
+        return delaysAsOf;
+    }
+
+    /** The newest release of each day in which its delayed events are sought; none if one of its days measures no delays. */
+    public List<Release> daysOfDelays() {
+        return delaysAsOf == UNMEASURED
+                ? List.of()
+                : IntStream.rangeClosed(Minutes.day(firstMinute()), Minutes.day(delaysAsOf))
+                        .mapToObj(this::newestOf)
+                        .flatMap(Optional::stream)
+                        .toList();
+    }
+
+    /** The first that has a release. */
+    public int firstMinute() {
+        return spans.getFirst().firstMinute();
     }
 
     /** A period of the same length that ends so many minutes earlier. */
@@ -92,7 +139,8 @@ public final class Period {
 
     public Coverage coverage() {
         return new Coverage(
-                spans.getFirst().firstMinute() - 1,
-                length - spans.stream().mapToInt(Span::length).sum());
+                firstMinute() - 1,
+                length - spans.stream().mapToInt(Span::length).sum(),
+                delaysAsOf == UNMEASURED ? null : delaysAsOf);
     }
 }

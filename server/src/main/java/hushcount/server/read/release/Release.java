@@ -5,6 +5,7 @@ import hushcount.privacy.Landmarks;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,6 +17,11 @@ public record Release(View view, View.Published day, int minute) {
                 .map(newest -> new Release(
                         view, newest, Math.min(latest, newest.proof().minute())))
                 .filter(release -> release.minute() >= release.firstOfDay());
+    }
+
+    /** The most minutes after its own in which its day counts an event. */
+    public int latenessMinutes() {
+        return (int) Math.ceilDiv(day.day().lateness().toMillis(), Duration.ofMinutes(1).toMillis());
     }
 
     /** The first published minute of its day. */

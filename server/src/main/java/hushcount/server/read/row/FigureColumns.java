@@ -18,21 +18,36 @@ public final class FigureColumns {
     private static final List<Column> COVERAGE =
             List.of(new Column("change_since", Column.Type.MINUTE), new Column("missing_minutes", Column.Type.INTEGER));
 
-    static final List<Column> ALL = Stream.of(COUNT, ESTIMATE, CHANGE, CHANGE_ESTIMATE, COVERAGE)
+    /** Movers have them too. */
+    public static final List<Column> DELAY =
+            List.of(new Column("delayed", Column.Type.FLAG), new Column("delayed_as_of", Column.Type.MINUTE));
+
+    static final List<Column> ALL = Stream.of(COUNT, ESTIMATE, CHANGE, CHANGE_ESTIMATE, COVERAGE, DELAY)
             .flatMap(List::stream)
             .toList();
 
     private final boolean estimates;
+    private final boolean changes;
+    private final boolean delays;
     private final List<Column> columns = new ArrayList<>(COUNT);
 
-    FigureColumns(boolean estimates, boolean changes) {
+    /** @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with. */
+    FigureColumns(boolean estimates, boolean changes, boolean delays) {
         this.estimates = estimates;
+        this.changes = changes;
+        this.delays = delays;
         columns.addAll(estimates ? ESTIMATE : List.of());
         if (changes) {
             columns.addAll(CHANGE);
             columns.addAll(estimates ? CHANGE_ESTIMATE : List.of());
             columns.addAll(COVERAGE);
+            columns.addAll(delays ? DELAY : List.of());
         }
+    }
+
+    /** The columns that either has. */
+    public FigureColumns with(FigureColumns other) {
+        return new FigureColumns(estimates || other.estimates, changes || other.changes, delays || other.delays);
     }
 
     private static List<Column> countColumns(String name, String prefix) {
@@ -62,12 +77,17 @@ public final class FigureColumns {
             int first,
             @Nullable Figure total,
             @Nullable Figure change,
+            boolean delayed,
             @Nullable Coverage coverage) {
         int next = put(cells, first, total);
         if (coverage != null) {
             next = put(cells, next, change);
             cells[next] = coverage.since();
             cells[next + 1] = (long) coverage.missingMinutes();
+            if (delays && coverage.delaysAsOf() != null) {
+                cells[next + 2] = delayed;
+                cells[next + 3] = coverage.delaysAsOf();
+            }
         }
     }
 

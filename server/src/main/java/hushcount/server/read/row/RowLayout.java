@@ -2,6 +2,7 @@ package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.Counted;
@@ -36,7 +37,8 @@ public final class RowLayout {
             new Column("earlier_minute", Column.Type.MINUTE),
             new Column("saturated", Column.Type.FLAG));
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED))
+    private static final Column UNCONFIRMED = new Column("unconfirmed", Column.Type.FLAG);
+    private static final List<String> OWN_NAMES = Stream.of(FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED, UNCONFIRMED))
             .flatMap(List::stream)
             .map(Column::name)
             .toList();
@@ -47,6 +49,7 @@ public final class RowLayout {
     private final FigureColumns figures;
     private final int firstFigureColumn;
     private final int listedColumn;
+    private final int unconfirmedColumn;
     private final Counted counted;
 
     /**
@@ -66,9 +69,11 @@ public final class RowLayout {
                                 columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
                         .toArray());
         figures = new FigureColumns(
-                days.stream().anyMatch(day -> day.parameters().estimation().enabled()), extras.contains(Extra.CHANGE));
+                days.stream().anyMatch(day -> day.parameters().estimation().enabled()), extras.contains(Extra.CHANGE), days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()));
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
+        unconfirmedColumn =
+                add(days.stream().map(Release::parameters).anyMatch(KnownKeys::marksUnconfirmed), List.of(UNCONFIRMED));
     }
 
     /** The position of the first, or -1 if they are not wanted. */
@@ -101,12 +106,15 @@ public final class RowLayout {
         for (int field = 0; field < places.length; field++) {
             cells[places[field]] = values.get(field);
         }
-        figures.put(cells, firstFigureColumn, reading.total(), reading.change(), reading.coverage());
+        figures.put(cells, firstFigureColumn, reading.total(), reading.change(), reading.delayed(), reading.coverage());
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }
         if (listedColumn >= 0) {
             cells[listedColumn] = reading.listed();
+        }
+        if (unconfirmedColumn >= 0) {
+            cells[unconfirmedColumn] = reading.unconfirmed();
         }
         return cells;
     }

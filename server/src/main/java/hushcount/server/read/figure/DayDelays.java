@@ -1,0 +1,180 @@
+package hushcount.server.read.figure;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.DelayedEvents;
+import hushcount.privacy.DelayedEvents.Arrivals;
+import hushcount.privacy.DelayedEvents.Noisy;
+import hushcount.privacy.Delays;
+import hushcount.privacy.KeyCodec;
+import hushcount.server.read.release.Period;
+import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Stop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What one day's {@link Delays} can tell of the periods of some stops. They may lie in that day, or end shortly before it. */
+final class DayDelays {
+    /** A group's keys are its whole sample, and then its delay classes. */
+    private static final int SAMPLE = 0;
+
+    private static final int FIRST_CLASS = SAMPLE + 1;
+
+    private static final int BYTES_PER_KEY = 120;
+    /** In its encoding, in its shard's question and in the message, at up to 3 bytes a character. */
+    private static final int BYTES_PER_KEY_CHARACTER = 9;
+    /** In the answer, and then decoded. */
+    private static final int BYTES_PER_VALUE = 16;
+
+    /** What one of a group's keys gained after one minute and up to another, and the part of that which is wanted. */
+    private record Gain(int key, int after, int through, double weight) {}
+
+    /** The gains that make up each figure of {@link DelayedEvents}. */
+    private record Gains(List<Gain> counted, List<Gain> movedIn, List<Gain> movedOut) {}
+
+    private final Release release;
+    private final int midnight;
+    private final int latenessMinutes;
+    private final List<Integer> stops = new ArrayList<>();
+    /** Of the day. */
+    private final BitSet minutes = new BitSet();
+
+    /** In order, the days that tell of these stops. */
+    static List<DayDelays> of(List<Stop> stops) {
+        Map<Integer, DayDelays> byDay = new TreeMap<>();
+        for (int stop = 0; stop < stops.size(); stop++) {
+            Period period = stops.get(stop).period();
+            if (period != null) {
+                for (Release newest : period.daysOfDelays()) {
+                    byDay.computeIfAbsent(Minutes.day(newest.minute()), _ -> new DayDelays(newest))
+                            .add(stop, period);
+                }
+            }
+        }
+        return List.copyOf(byDay.values());
+    }
+
+    private DayDelays(Release newest) {
+        release = newest;
+        midnight = Minutes.firstOf(Minutes.day(newest.minute()));
+        latenessMinutes = newest.latenessMinutes();
+    }
+
+    private void add(int stop, Period period) {
+        stops.add(stop);
+        Gains gains = gainsOf(period);
+        Stream.of(gains.counted, gains.movedIn, gains.movedOut)
+                .flatMap(List::stream)
+                .flatMapToInt(gain -> IntStream.of(gain.after, gain.through))
+                .filter(minute -> minute >= release.firstOfDay())
+                .forEach(minute -> minutes.set(minute - midnight));
+    }
+
+    /** The day's newest. */
+    Release release() {
+        return release;
+    }
+
+    /** The positions of the stops that it tells of. */
+    List<Integer> stops() {
+        return stops;
+    }
+
+    int valuesPerGroup() {
+        return keysPerGroup() * minutes.cardinality();
+    }
+
+    private int keysPerGroup() {
+        return FIRST_CLASS + DelayedEvents.classesWithin(latenessMinutes);
+    }
+
+    static long heapBytesOf(List<String> group, int values) {
+        long characters = group.stream().mapToInt(String::length).sum();
+        return (FIRST_CLASS + Delays.CLASSES) * (BYTES_PER_KEY + BYTES_PER_KEY_CHARACTER * characters)
+                + (long) BYTES_PER_VALUE * values;
+    }
+
+    private Gains gainsOf(Period period) {
+        int first = period.firstMinute();
+        int last = period.end().minute();
+        return new Gains(
+                withinDay(Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
+                withinDay(DelayedEvents.into(first, last, latenessMinutes).stream().map(DayDelays::gainOf)),
+                withinDay(DelayedEvents.outOf(first, last, latenessMinutes).stream().map(DayDelays::gainOf)));
+    }
+
+    private static Gain gainOf(Arrivals arrivals) {
+        return new Gain(FIRST_CLASS + arrivals.delayClass(), arrivals.after(), arrivals.through(), arrivals.weight());
+    }
+
+    private List<Gain> withinDay(Stream<Gain> gains) {
+        return gains.map(gain -> new Gain(
+                        gain.key,
+                        Math.max(gain.after, release.firstOfDay() - 1),
+                        Math.min(gain.through, release.minute()),
+                        gain.weight))
+                .filter(gain -> gain.through > gain.after)
+                .toList();
+    }
+
+    /** @param groups each with its values, or with none for everyone */
+    Answer ask(SteadyLookUp lookUp, List<List<String>> groups) {
+        List<byte[]> keys = groups.stream()
+                .flatMap(group -> IntStream.range(0, keysPerGroup())
+                        .mapToObj(key ->
+                                key == SAMPLE ? Delays.sampleKey(group) : Delays.classKey(group, key - FIRST_CLASS)))
+                .toList();
+        return new Answer(
+                keys,
+                lookUp.ask(release, minutes.isEmpty() ? List.of() : keys, minutes.stream().map(ofDay -> midnight + ofDay)));
+    }
+
+    /** To be read once the look-up has been awaited. */
+    final class Answer {
+        private final List<byte[]> keys;
+        private final Fetch published;
+
+        private Answer(List<byte[]> keys, Fetch published) {
+            this.keys = keys;
+            this.published = published;
+        }
+
+        /** This day's part, by group. */
+        List<DelayedEvents> of(Period period) {
+            Gains gains = gainsOf(period);
+            List<DelayedEvents> byGroup = new ArrayList<>();
+            for (int firstKey = 0; firstKey < keys.size(); firstKey += keysPerGroup()) {
+                byGroup.add(new DelayedEvents(
+                        sum(firstKey, gains.counted), sum(firstKey, gains.movedIn), sum(firstKey, gains.movedOut)));
+            }
+            return byGroup;
+        }
+
+        /** Each gain is of another key, so their noises are independent. */
+        private Noisy sum(int firstKey, List<Gain> gains) {
+            Noisy sum = Noisy.ZERO;
+            for (Gain gain : gains) {
+                sum = sum.plus(gained(firstKey + gain.key, gain.after, gain.through).times(gain.weight));
+            }
+            return sum;
+        }
+
+        private Noisy gained(int key, int after, int through) {
+            int keyIndex = KeyCodec.keyIndex(keys.get(key), 0);
+            boolean fromStart = after < release.firstOfDay();
+            double stddev = fromStart
+                    ? release.calibration().stddev(keyIndex, through - midnight)
+                    : release.calibration().stddevOfChange(keyIndex, after - midnight, through - midnight);
+            return new Noisy((double) (count(key, through) - (fromStart ? 0 : count(key, after))), stddev * stddev);
+        }
+
+        private long count(int key, int minute) {
+            return Objects.requireNonNull(published.count(key, minute));
+        }
+    }
+}
