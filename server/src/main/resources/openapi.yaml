@@ -85,6 +85,7 @@ paths:
       parameters:
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
+        - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/without"

@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
             "Examples:",
             "  hushcount export region=US --out latest.csv",
             "  hushcount export --from 2026-03-06T00:00:00Z --follow --format parquet --out releases",
-            "  hushcount export --key track --from 2026-03-01 --every 1d --format csv --out days",
+            "  hushcount export --key track --from 2026-03-01 --every 1d --since 1d --format csv --out days",
             "  hushcount export --kafka kafka1:9092 --topic releases --follow"
         },
         sortOptions = false)
@@ -67,6 +67,13 @@ public final class ExportCommand implements Callable<Integer> {
             description = "Of a range, only the release that ends each such span: 1d gives daily totals.")
     @Nullable
     Duration every;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Add each row's change over this time within its day, such as 1h, and whether that period was delayed.")
+    @Nullable
+    String since;
 
     @Option(names = "--follow", description = "Wait for new releases and write them too, until --to or Ctrl-C.")
     boolean follow;
@@ -99,7 +106,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Api api = connection.api(Role.ANALYST);
-        Download download = new Download(api, keys.question(), format());
+        Download download = new Download(api, keys.question().with("since", since), format());
         if (kafka != null) {
             publish(api, kafka);
         } else if (from != null || follow) {
@@ -132,8 +139,8 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private void publish(Api api, PublishOptions options) throws IOException {
-        if (minute != null || every != null || out != null || format != null) {
-            throw Failure.misuse("--kafka takes no --minute, --every, --out or --format");
+        if (minute != null || every != null || since != null || out != null || format != null) {
+            throw Failure.misuse("--kafka takes no --minute, --every, --since, --out or --format");
         }
         try (TopicSink sink = new TopicSink(api, keys.question(), options.load(), options.topic())) {
             Optional<Instant> next =

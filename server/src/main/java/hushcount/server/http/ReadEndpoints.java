@@ -95,9 +95,10 @@ final class ReadEndpoints {
         RowFormat format = query.format(RowFormat.NDJSON);
         boolean withMinute = query.flag("with_minute");
         Release release = release(exchange, exchange.segment());
+        Period period = Query.since(query.option("since"), release);
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
-        send(exchange, listings(exchange, release).all(release, query.selection(), withMinute), format);
+        send(exchange, listings(exchange, release).all(release, period, query.selection(), withMinute), format);
     }
 
     private void lookUpOne(Exchange exchange) throws IOException {

@@ -34,6 +34,7 @@ import hushcount.server.read.row.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,14 +89,24 @@ public final class Listings {
     /**
      * Every selected row, in the order of the keys' bytes. The first page needs every shard and is fetched now, so a
      * release that cannot be read is refused before any of it is sent.
+     *
+     * @param period the time up to the release, if the rows are to have its change and its marks
      */
-    public Table all(Release release, Selection selection, boolean minuteInRows) {
+    public Table all(Release release, @Nullable Period period, Selection selection, boolean minuteInRows) {
+        if (period != null && period.spansDays()) {
+            throw new Refusal(
+                    400,
+                    "A download lists one day's keys, so since must not reach into the day before. Download each day's part, or ask for risers.");
+        }
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        Pages pages = new Pages(release, null, filter);
+        Pages pages = new Pages(release, period, filter);
+        Set<Extra> extras = EnumSet.noneOf(Extra.class);
+        extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
+        extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
         return table(
-                new Stop(release, null),
+                new Stop(release, period),
                 filter,
-                minuteInRows ? Set.of(Extra.MINUTE) : Set.of(),
+                extras,
                 StreamSupport.stream(pages, false),
                 // A download has its room from the start, and a refusal would end its stream.
                 new DetailsRoom(Room.UNLIMITED));
@@ -327,7 +338,8 @@ public final class Listings {
         Span span = period == null ? new Span(null, release) : period.spans().getFirst();
         List<byte[]> keys = rows.stream().map(Row::key).toList();
         DayFigures figures = new DayFigures(lookUp, release, keys, span.minutes());
-        DelayMarks delayMarks = new DelayMarks(lookUp, room, List.of(new Stop(release, period)), release, keys);
+        // This takes a megabyte or two beside the rows, and a refusal would end a download's stream.
+        DelayMarks delayMarks = new DelayMarks(lookUp, Room.UNLIMITED, List.of(new Stop(release, period)), release, keys);
         ChanceListings chanceListings = new ChanceListings(release, keys);
         for (int i = 0; i < rows.size(); i++) {
             chanceListings.offer(i, release.minute(), rows.get(i).count(), rows.get(i).waypoints().anchor());

@@ -42,7 +42,7 @@ class CatalogueTest extends WithStagedNode {
         assertThat(node.get("/v1/counts?track=demo").json().get("title").asString())
                 .isEqualTo("1e+05");
         assertThat(node.get("/v1/releases/latest/counts?format=csv").text().lines())
-                .anyMatch(line -> line.endsWith("high,title,artist,label"))
+                .anyMatch(line -> line.endsWith("high,unconfirmed,title,artist,label"))
                 .anyMatch(line -> line.endsWith(",'=Velvet,Ada,"));
         for (String path : List.of("/v1/series", "/v1/counts", "/v1/movers")) {
             String since = path.equals("/v1/series") ? "'per':'1d'" : "'since':'1h'";

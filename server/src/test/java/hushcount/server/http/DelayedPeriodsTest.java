@@ -120,6 +120,10 @@ class DelayedPeriodsTest extends WithStagedNode {
         assertThat(marks(rows("/v1/risers?group_by=track&" + HOUR_OF_TWO))).isEqualTo("D");
         assertThat(marks(rows("/v1/risers?region=US&minute=2026-03-06T01:59:00Z&since=3h")))
                 .isEqualTo("D");
+        assertThat(marks(rows("/v1/releases/2026-03-06T02:59:00Z/counts?format=json&since=1h")))
+                .isEqualTo("-DD");
+        assertThat(node.get("/v1/releases/2026-03-06T02:59:00Z/counts?since=4h").refusal())
+                .matches("400 .*the day before.*");
         JsonNode sum = node.ask(
                         "/v1/counts",
                         "{'minute':'2026-03-06T02:59:00Z','since':'1h','keys':[{'track':'hit','region':'DE'},{'track':'hit','region':'US'}]}")

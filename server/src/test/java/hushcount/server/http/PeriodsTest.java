@@ -36,7 +36,7 @@ class PeriodsTest extends WithStagedNode {
                     assertThat(row.required("missing_minutes").asInt()).isEqualTo(missingMinutes);
                 });
         assertThat(node.get("/v1/risers?format=csv&since=" + since).text())
-                .contains(",change_since,missing_minutes\n", "," + Minutes.format(start) + "," + missingMinutes + "\n");
+                .contains(",change_since,missing_minutes,", "," + Minutes.format(start) + "," + missingMinutes + ",");
     }
 
     @Test

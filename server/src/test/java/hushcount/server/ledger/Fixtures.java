@@ -6,6 +6,7 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.DayRules;
@@ -84,11 +85,14 @@ public final class Fixtures {
         return batch(FIELDS, List.of(events));
     }
 
+    /** Under these and without estimates, fixed caps add to no reserved key, so the rows are the events' own. */
+    public static final RuleVersions WITHOUT_DELAYS = new RuleVersions(RuleVersions.NEWEST.capRule(), 3);
+
     /** With an hour's lateness and five minutes' earliness. */
     public static DayRules rules(int day, Caps caps) {
         return new DayRules(
                 day,
-                Calibration.of(Parameters.DEFAULT.withCaps(caps).withEstimation(Estimation.NONE)),
+                Calibration.of(Parameters.DEFAULT.withCaps(caps).withEstimation(Estimation.NONE), WITHOUT_DELAYS),
                 Duration.ofHours(1).toMillis(),
                 Duration.ofMinutes(5).toMillis());
     }

@@ -1,0 +1,82 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalCluster;
+import hushcount.client.HushcountClient;
+import hushcount.formats.Json;
+import hushcount.server.settings.SettingsToml;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A track is played at one rate for two hours, but the US's events from 05:15 on arrive at 06:05. In DE it really triples. */
+class DelayedFeedIT {
+    private static final Instant FIVE = Instant.parse("2026-03-06T05:00:00Z");
+    private static final int LISTENERS = 100;
+
+    /** The caps are far larger than anyone needs, which must not thin the sample of delays. */
+    private static final String SETTINGS = "privacy.epsilon = 1e7\ncaps.points = 1000000\ncaps.per_key = 1000";
+
+    @Test
+    void theDelayedRegionIsMarkedAndHasNotMoved(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws Exception {
+        try (LocalCluster cluster = LocalCluster.builder(work.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(FIVE)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start()) {
+            play(cluster);
+            Cli cli = Cli.in(work);
+            assertThat(List.of("US", "DE"))
+                    .map(region -> rows(cli, cluster, "get", "track=t", "region=" + region, "--since=1h", "--against=1h")
+                            .getFirst())
+                    .map(row -> row.required("movement") + " " + row.required("moved") + " " + row.required("delayed"))
+                    .containsExactly("1800 null true", "2400 true false");
+            assertThat(rows(cli, cluster, "export", "--minute=2026-03-06T05:59:00Z", "--since=1h"))
+                    .map(row -> row.required("region").asString() + " " + row.required("change") + " "
+                            + row.required("delayed"))
+                    .containsExactly("DE 1200 false", "US 300 true");
+        }
+    }
+
+    private static void play(LocalCluster cluster) throws Exception {
+        List<Play> held = new ArrayList<>();
+        try (HushcountClient client = cluster.client().connect()) {
+            for (int minute = 0; minute < 120; minute += 5) {
+                Instant now = FIVE.plus(ofMinutes(minute));
+                cluster.setClock(now);
+                new Tally().send(client, newListeners(minute < 60 ? LISTENERS : 3 * LISTENERS, "DE", now));
+                held.addAll(newListeners(LISTENERS, "US", now));
+                if (minute < 15 || minute >= 65) {
+                    new Tally().send(client, held);
+                    held.clear();
+                }
+            }
+        }
+        cluster.setClock(FIVE.plus(ofMinutes(120)));
+        cluster.awaitPublished(FIVE.plus(ofMinutes(119)));
+    }
+
+    private static List<Play> newListeners(int listeners, String region, Instant time) {
+        return Play.crowd(listeners, "t", region, time).stream()
+                .map(play -> new Play(play.id(), play.user() + time, "t", region, time))
+                .toList();
+    }
+
+    private static List<JsonNode> rows(Cli cli, LocalCluster cluster, Object... words) {
+        return cli.run(Stream.concat(Stream.of(words), Stream.of("--format=ndjson", "--dir", cluster.directory()))
+                        .toArray())
+                .ok()
+                .lines()
+                .map(Json.MAPPER::readTree)
+                .toList();
+    }
+}
