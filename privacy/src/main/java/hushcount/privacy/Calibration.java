@@ -164,7 +164,10 @@ public record Calibration(
             return scales.getLast();
         }
         if (Delays.positionOf(keyIndex) >= 0) {
-            int count = Delays.shares(versions(), parameters.estimation().groups(parameters.keys().getFirst())).size();
+            int count = Delays.shares(
+                            versions(),
+                            parameters.estimation().groups(parameters.keys().getFirst()))
+                    .size();
             int first = scales.size() - (parameters.caps().selfSet() ? 1 : 0) - count;
             return scales.get(first + Objects.checkIndex(Delays.positionOf(keyIndex), count));
         }

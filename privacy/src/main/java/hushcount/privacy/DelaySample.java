@@ -20,7 +20,8 @@ final class DelaySample {
      * @param listenerHash evenly spread low bits, the same for all of the listener's events
      */
     static boolean takes(long spentBefore, long spentAfter, long listenerHash) {
-        long start = (1L << START_BITS | listenerHash & ((1L << START_BITS) - 1)) << (listenerHash >>> START_BITS & 1);
+        long least = 1L << START_BITS;
+        long start = (least + (listenerHash & (least - 1))) << (listenerHash >>> START_BITS & 1);
         return powerOfFour((spentBefore + KeySpec.UNITS) * start) != powerOfFour((spentAfter + KeySpec.UNITS) * start);
     }
 

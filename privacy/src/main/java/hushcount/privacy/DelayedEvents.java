@@ -93,7 +93,8 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
 
     /** Adds another day's part. */
     public DelayedEvents plus(DelayedEvents other) {
-        return new DelayedEvents(counted.plus(other.counted), movedIn.plus(other.movedIn), movedOut.plus(other.movedOut));
+        return new DelayedEvents(
+                counted.plus(other.counted), movedIn.plus(other.movedIn), movedOut.plus(other.movedOut));
     }
 
     /** Whether many events moved into the period or out of it, beyond what noise explains. */

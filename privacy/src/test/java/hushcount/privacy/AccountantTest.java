@@ -65,7 +65,8 @@ class AccountantTest {
         // Each pays for the delays in proportion to its share.
         double left = 1 - Delays.SHARE;
         assertThat(spent).containsExactly(new double[] {0.7 * left, 0.2 * left, 0.1 * left}, within(1e-12));
-        assertThat(spentOnDelays(calibration, List.of(), List.of("US")) * Math.pow(Budget.of(parameters).multiplier(), 2))
+        assertThat(spentOnDelays(calibration, List.of(), List.of("US"))
+                        * Math.pow(Budget.of(parameters).multiplier(), 2))
                 .isCloseTo(Delays.SHARE, within(1e-12));
     }
 

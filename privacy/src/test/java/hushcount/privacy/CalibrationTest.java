@@ -55,7 +55,8 @@ class CalibrationTest {
 
     @Test
     void aRollupsNoiseGrowsAsItsShareShrinks() {
-        Calibration split = Calibration.of(Fixtures.plain(new Caps(256, 4, 0), new KeySpec(List.of("track"), 0.2)), WITHOUT_DELAYS);
+        Calibration split =
+                Calibration.of(Fixtures.plain(new Caps(256, 4, 0), new KeySpec(List.of("track"), 0.2)), WITHOUT_DELAYS);
         assertThat(split.stddev(0, 700)).isCloseTo(calibration.stddev(0, 700) / Math.sqrt(0.8), withinPercentage(0.05));
         assertThat(split.stddev(1, 700)).isCloseTo(calibration.stddev(0, 700) / Math.sqrt(0.2), withinPercentage(0.05));
     }

@@ -65,7 +65,10 @@ class CapRuleTest {
             Parameters parameters = calibration.parameters();
             return squares
                     * Math.pow(Budget.of(parameters).multiplier(), 2)
-                    / (1 - parameters.estimation().share() - (parameters.versions().measuresDelays() ? Delays.SHARE : 0) - (parameters.caps().selfSet() ? Activity.SHARE : 0));
+                    / (1
+                            - parameters.estimation().share()
+                            - (parameters.versions().measuresDelays() ? Delays.SHARE : 0)
+                            - (parameters.caps().selfSet() ? Activity.SHARE : 0));
         }
     }
 

@@ -27,8 +27,8 @@ class TallyRuleTest {
             @Override
             public void reach(int level) {}
 
-@Override
-public void sampleDelay() {}
+            @Override
+            public void sampleDelay() {}
         };
         Arrays.fill(admission.capStates, 0);
         for (int event = 0; event < events; event++) {

@@ -131,8 +131,8 @@ public final class Listings {
         }
         for (int asked = n; ; asked = Math.min(MORE_ROWS * asked, CounterReader.MOST_TOP_ROWS)) {
             int rows = asked;
-            List<Reading> largest =
-                    readings(stop.release(), stop.period(), () -> largest(stop.spans().getFirst(), filter, rows));
+            List<Reading> largest = readings(
+                    stop.release(), stop.period(), () -> largest(stop.spans().getFirst(), filter, rows));
             List<Reading> confirmed =
                     largest.stream().filter(Listings::isRanked).limit(n).toList();
             if (confirmed.size() == n || largest.size() < asked) {
@@ -219,7 +219,8 @@ public final class Listings {
     /** The keys that are listed and confirmed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
         if (stop.spans().size() == 1) {
-            return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false).filter(Listings::isRanked);
+            return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false)
+                    .filter(Listings::isRanked);
         }
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Bridge bridge = new Bridge(stop, stop.release().keys(), catalogue);
@@ -339,10 +340,15 @@ public final class Listings {
         List<byte[]> keys = rows.stream().map(Row::key).toList();
         DayFigures figures = new DayFigures(lookUp, release, keys, span.minutes());
         // This takes a megabyte or two beside the rows, and a refusal would end a download's stream.
-        DelayMarks delayMarks = new DelayMarks(lookUp, Room.UNLIMITED, List.of(new Stop(release, period)), release, keys);
+        DelayMarks delayMarks =
+                new DelayMarks(lookUp, Room.UNLIMITED, List.of(new Stop(release, period)), release, keys);
         ChanceListings chanceListings = new ChanceListings(release, keys);
         for (int i = 0; i < rows.size(); i++) {
-            chanceListings.offer(i, release.minute(), rows.get(i).count(), rows.get(i).waypoints().anchor());
+            chanceListings.offer(
+                    i,
+                    release.minute(),
+                    rows.get(i).count(),
+                    rows.get(i).waypoints().anchor());
         }
         chanceListings.resolve(lookUp);
         lookUp.finish();

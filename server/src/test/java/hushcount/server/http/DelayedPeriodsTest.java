@@ -176,7 +176,8 @@ class DelayedPeriodsTest extends WithStagedNode {
     void daysOfEarlierVersionsKeepTheirColumns() throws Exception {
         DayPlan first = node.controller.plans.getFirst();
         node.controller.plans.set(
-                0, new DayPlan(first.day(), Calibration.of(Parameters.DEFAULT, new RuleVersions(3, 3)), first.secret()));
+                0,
+                new DayPlan(first.day(), Calibration.of(Parameters.DEFAULT, new RuleVersions(3, 3)), first.secret()));
         node.controller.announce();
         holdTheUs("2026-03-05T23:30:00Z", "2026-03-06T00:20:00Z");
 

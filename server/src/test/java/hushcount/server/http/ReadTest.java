@@ -34,7 +34,8 @@ class ReadTest extends WithStagedNode {
     void everyReadGivesTheSameRow() throws Exception {
         JsonNode row = row("latest", HIT);
         assertThat(row.propertyNames())
-                .containsExactly("minute", "track", "region", "count", "stddev", "low", "high", "listed", "unconfirmed");
+                .containsExactly(
+                        "minute", "track", "region", "count", "stddev", "low", "high", "listed", "unconfirmed");
         assertThat(row.get("count").asDouble())
                 .isCloseTo(301_000, within(5 * row.get("stddev").asDouble()));
         assertThat(List.of(

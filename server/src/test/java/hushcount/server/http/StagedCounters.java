@@ -97,7 +97,9 @@ final class StagedCounters implements CounterReader {
         int ofDay = Minutes.ofDay(minute);
         Surge surge = surges.getOrDefault(key, new Surge(0, 0));
         long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
-        for (long events : bursts.getOrDefault(key, Collections.emptyNavigableMap()).subMap(minute - ofDay, minute + 1).values()) {
+        for (long events : bursts.getOrDefault(key, Collections.emptyNavigableMap())
+                .subMap(minute - ofDay, minute + 1)
+                .values()) {
             extra += events;
         }
         long perMinute = playsAMinute.getOrDefault(key, isCountedTally(key) ? TALLIED_A_MINUTE : 0);

@@ -32,8 +32,8 @@ class UnconfirmedKeysTest extends WithStagedNode {
     }
 
     private void planKnownKeys(RuleVersions versions) {
-        node.controller.plans.replaceAll(plan ->
-                new DayPlan(plan.day(), Calibration.of(Parameters.DEFAULT, versions), plan.secret(), "known"));
+        node.controller.plans.replaceAll(
+                plan -> new DayPlan(plan.day(), Calibration.of(Parameters.DEFAULT, versions), plan.secret(), "known"));
         node.controller.announce();
     }
 
@@ -59,7 +59,8 @@ class UnconfirmedKeysTest extends WithStagedNode {
     void aDownloadMarksExactlyTheUnplayedKeys() throws Exception {
         assertThat(rows("/v1/releases/2026-03-06T05:00:00Z/counts?format=json"))
                 .hasSize(UNPLAYED + 2)
-                .allMatch(row -> isUnconfirmed(row) == row.required("track").asString().startsWith("unplayed"));
+                .allMatch(row ->
+                        isUnconfirmed(row) == row.required("track").asString().startsWith("unplayed"));
     }
 
     @ParameterizedTest
@@ -99,7 +100,8 @@ class UnconfirmedKeysTest extends WithStagedNode {
         List<JsonNode> rows = rows("/v1/series?day=2026-03-06&track=faded&region=US");
         assertThat(rows).noneMatch(UnconfirmedKeysTest::isUnconfirmed);
         assertThat(rows.subList(32, rows.size()))
-                .anyMatch(row -> row.required("count").asLong() < 5 * row.required("stddev").asDouble());
+                .anyMatch(row -> row.required("count").asLong()
+                        < 5 * row.required("stddev").asDouble());
     }
 
     @Test

@@ -75,7 +75,8 @@ public final class ChanceListings {
         if (tests.length == 0) {
             return;
         }
-        for (List<Integer> some : doubted.stream().gather(Gatherers.windowFixed(KEYS_AT_ONCE)).toList()) {
+        for (List<Integer> some :
+                doubted.stream().gather(Gatherers.windowFixed(KEYS_AT_ONCE)).toList()) {
             Fetch atTests = lookUp.ask(release, some.stream().map(keys::get).toList(), IntStream.of(tests));
             lookUp.await();
             for (int asked = 0; asked < some.size(); asked++) {

@@ -104,8 +104,10 @@ final class DayDelays {
         int last = period.end().minute();
         return new Gains(
                 withinDay(Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
-                withinDay(DelayedEvents.into(first, last, latenessMinutes).stream().map(DayDelays::gainOf)),
-                withinDay(DelayedEvents.outOf(first, last, latenessMinutes).stream().map(DayDelays::gainOf)));
+                withinDay(DelayedEvents.into(first, last, latenessMinutes).stream()
+                        .map(DayDelays::gainOf)),
+                withinDay(DelayedEvents.outOf(first, last, latenessMinutes).stream()
+                        .map(DayDelays::gainOf)));
     }
 
     private static Gain gainOf(Arrivals arrivals) {
@@ -131,7 +133,10 @@ final class DayDelays {
                 .toList();
         return new Answer(
                 keys,
-                lookUp.ask(release, minutes.isEmpty() ? List.of() : keys, minutes.stream().map(ofDay -> midnight + ofDay)));
+                lookUp.ask(
+                        release,
+                        minutes.isEmpty() ? List.of() : keys,
+                        minutes.stream().map(ofDay -> midnight + ofDay)));
     }
 
     /** To be read once the look-up has been awaited. */
@@ -159,7 +164,8 @@ final class DayDelays {
         private Noisy sum(int firstKey, List<Gain> gains) {
             Noisy sum = Noisy.ZERO;
             for (Gain gain : gains) {
-                sum = sum.plus(gained(firstKey + gain.key, gain.after, gain.through).times(gain.weight));
+                sum = sum.plus(
+                        gained(firstKey + gain.key, gain.after, gain.through).times(gain.weight));
             }
             return sum;
         }

@@ -35,7 +35,8 @@ public final class DayLookUp {
             for (int minute : minutes) {
                 Long count = counts.count(key, minute);
                 if (count != null && listed(key, minute)) {
-                    chanceListings.offer(key, minute, count, waypoints(key, minute).anchor());
+                    chanceListings.offer(
+                            key, minute, count, waypoints(key, minute).anchor());
                 }
             }
         }

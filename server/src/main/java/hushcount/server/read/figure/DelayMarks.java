@@ -103,7 +103,8 @@ public final class DelayMarks {
         BitSet marks = new BitSet();
         // By stop, while some of its days are still to come.
         Map<Integer, List<DelayedEvents>> open = new HashMap<>();
-        for (List<DayDelays> batch : days.stream().gather(Gatherers.windowFixed(DAYS_AT_ONCE)).toList()) {
+        for (List<DayDelays> batch :
+                days.stream().gather(Gatherers.windowFixed(DAYS_AT_ONCE)).toList()) {
             List<DayDelays.Answer> answers = batch.stream()
                     .map(day -> day.ask(lookUp, hasShownGroups(day.release()) ? groups : List.of(EVERYONE)))
                     .toList();
@@ -111,7 +112,8 @@ public final class DelayMarks {
             for (int day = 0; day < batch.size(); day++) {
                 for (int stop : batch.get(day).stops()) {
                     Period period = Objects.requireNonNull(stops.get(stop).period());
-                    List<DelayedEvents> soFar = add(open.remove(stop), answers.get(day).of(period));
+                    List<DelayedEvents> soFar =
+                            add(open.remove(stop), answers.get(day).of(period));
                     if (period.delaysAsOf() > batch.get(day).release().minute()) {
                         open.put(stop, soFar);
                     } else {
@@ -125,7 +127,10 @@ public final class DelayMarks {
 
     /** Settings can change what a day's groups are. Its keys then go by everyone's delays. */
     private boolean hasShownGroups(Release day) {
-        return day.parameters().estimation().by().equals(shown.parameters().estimation().by());
+        return day.parameters()
+                .estimation()
+                .by()
+                .equals(shown.parameters().estimation().by());
     }
 
     /** By group. Only everyone is left if either has no groups. */
@@ -141,7 +146,9 @@ public final class DelayMarks {
     private static void decide(List<DelayedEvents> byGroup, BitSet marks, int first, int groups) {
         DelayedEvents everyones = byGroup.getFirst();
         for (int group = 0; group < groups; group++) {
-            marks.set(first + group, group < byGroup.size() ? byGroup.get(group).areManyBeside(everyones) : everyones.areMany());
+            marks.set(
+                    first + group,
+                    group < byGroup.size() ? byGroup.get(group).areManyBeside(everyones) : everyones.areMany());
         }
     }
 }

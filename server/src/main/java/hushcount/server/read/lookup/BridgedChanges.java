@@ -77,7 +77,7 @@ final class BridgedChanges {
                 total.key(),
                 total.minute(),
                 total.listed(),
- total.unconfirmed(),
+                total.unconfirmed(),
                 count,
                 changes.figure(),
                 unknown && count != null ? count.count().count() : changes.rise(),

@@ -104,7 +104,7 @@ public final class Movers {
         return new Table(
                 Map.of("minute", Minutes.format(later.end().minute())),
                 Stream.of(labels.stream().map(RowLayout::fieldColumn).toList(), RowLayout.MOVEMENT, delayColumns)
- .flatMap(List::stream)
+                        .flatMap(List::stream)
                         .toList(),
                 movers.stream()
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
@@ -131,8 +131,8 @@ public final class Movers {
                 .map(group -> {
                     Sums sums = new Sums(readings, group.keys());
                     return group.overlaps()
-                        ? new Mover(group::labels, null, sums.delayed, 1)
-                        : mover(group::labels, sums, correlation);
+                            ? new Mover(group::labels, null, sums.delayed, 1)
+                            : mover(group::labels, sums, correlation);
                 })
                 .toList();
     }
@@ -204,7 +204,7 @@ public final class Movers {
         cells[at + 9] = movement == null ? null : movement.saturated();
         if (!delayColumns.isEmpty()) {
             boolean bothMeasured = earlier.delaysAsOf() >= 0 && later.delaysAsOf() >= 0;
-            cells[at + 10] = mover.delayed || bothMeasured ? mover.delayed : null;
+            cells[at + 10] = (mover.delayed || bothMeasured) ? mover.delayed : null;
             cells[at + 11] = delaysAsOf();
         }
         return cells;

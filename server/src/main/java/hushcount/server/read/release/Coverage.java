@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  *     abandoned day or still to come
  * @param delaysAsOf the last release whose delayed events its mark takes in; null if one of its days measures no delays
  */
-public record Coverage(int since, int missingMinutes, @Nullable Integer delaysAsOf) {}
+public record Coverage(
+        int since, int missingMinutes, @Nullable Integer delaysAsOf) {}

@@ -21,7 +21,8 @@ public record Release(View view, View.Published day, int minute) {
 
     /** The most minutes after its own in which its day counts an event. */
     public int latenessMinutes() {
-        return (int) Math.ceilDiv(day.day().lateness().toMillis(), Duration.ofMinutes(1).toMillis());
+        return (int) Math.ceilDiv(
+                day.day().lateness().toMillis(), Duration.ofMinutes(1).toMillis());
     }
 
     /** The first published minute of its day. */

@@ -38,7 +38,8 @@ public final class RowLayout {
             new Column("saturated", Column.Type.FLAG));
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
     private static final Column UNCONFIRMED = new Column("unconfirmed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED, UNCONFIRMED))
+    private static final List<String> OWN_NAMES = Stream.of(
+                    FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED, UNCONFIRMED))
             .flatMap(List::stream)
             .map(Column::name)
             .toList();
@@ -69,7 +70,9 @@ public final class RowLayout {
                                 columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
                         .toArray());
         figures = new FigureColumns(
-                days.stream().anyMatch(day -> day.parameters().estimation().enabled()), extras.contains(Extra.CHANGE), days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()));
+                days.stream().anyMatch(day -> day.parameters().estimation().enabled()),
+                extras.contains(Extra.CHANGE),
+                days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()));
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
         unconfirmedColumn =

@@ -70,7 +70,7 @@ public final class Sum {
                 labels.size(),
                 isHidden ? null : totals.total(totals.figures()),
                 isHidden ? null : changes.figure(),
- changes.delayed(),
+                changes.delayed(),
                 stop.coverage());
         cells[cells.length - 1] = totals.figures();
         return cells;

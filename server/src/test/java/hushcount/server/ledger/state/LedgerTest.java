@@ -223,7 +223,11 @@ class LedgerTest {
                 Caps.DEFAULT.fixed(),
                 Fixtures.FIELDS,
                 List.of(new KeySpec(List.of("region"), 0.2)));
-        ledger.apply(new Entry(List.of(new DayRules(DAY, Calibration.of(parameters, Fixtures.WITHOUT_DELAYS), HOUR, 0)), T0, 0, List.of()));
+        ledger.apply(new Entry(
+                List.of(new DayRules(DAY, Calibration.of(parameters, Fixtures.WITHOUT_DELAYS), HOUR, 0)),
+                T0,
+                0,
+                List.of()));
         Event[] album = IntStream.range(0, 10)
                 .mapToObj(track -> new Event(1, track, T0, "t" + track, "US"))
                 .toArray(Event[]::new);

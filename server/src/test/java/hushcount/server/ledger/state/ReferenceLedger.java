@@ -138,7 +138,8 @@ final class ReferenceLedger {
     private void addTally(Event event, DayRules day, int minute, int keyIndex, int tier, boolean preferred) {
         Parameters parameters = day.calibration().parameters();
         for (List<String> group : groupsOf(event, parameters, keyIndex)) {
-            countReserved(minute, Tallies.keys(parameters, keyIndex, group, preferred).get(tier));
+            countReserved(
+                    minute, Tallies.keys(parameters, keyIndex, group, preferred).get(tier));
         }
     }
 

@@ -31,8 +31,8 @@ class ListenerDayTest {
         @Override
         public void reach(int level) {}
 
-@Override
-public void sampleDelay() {}
+        @Override
+        public void sampleDelay() {}
     };
 
     private static final Parameters LARGE = Parameters.DEFAULT.withCaps(new Caps(20_000, 9, 0, Repeats.SPACED));
