@@ -46,11 +46,6 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 3;
     }
 
-    /** The first two estimators take every day to have begun at midnight. */
-    public boolean estimatesFollowLateStart() {
-        return estimator >= 3;
-    }
-
     /** The first three estimators keep no {@link Delays}, so their days' periods have no mark for them. */
     public boolean measuresDelays() {
         return estimator >= 4;

@@ -1,6 +1,7 @@
 package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
 import hushcount.server.read.release.Release;
@@ -59,7 +60,7 @@ public final class ChanceListings {
         if (!possible || confirms(key, minute, count) || (!doubted.isEmpty() && doubted.getLast() == key)) {
             return;
         }
-        int anchor = midnight + release.landmarks().anchor(minute - midnight);
+        int anchor = midnight + Estimator.anchor(minute - midnight);
         if (atAnchor == null || !isTest(anchor) || !confirms(key, anchor, atAnchor)) {
             doubted.add(key);
         }
