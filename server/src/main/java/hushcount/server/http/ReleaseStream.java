@@ -121,7 +121,7 @@ final class ReleaseStream {
                         counters.forRequest(release.minute()),
                         catalogues.current(),
                         new ReadRoom(exchange))
-                .all(release, null, selection, true)
+                .all(release, selection, true)
                 .writeTo(exchange.reply(), RowFormat.NDJSON);
         exchange.reply().endTurn();
         exchange.release();

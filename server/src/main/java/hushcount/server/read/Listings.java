@@ -89,9 +89,12 @@ public final class Listings {
     /**
      * Every selected row, in the order of the keys' bytes. The first page needs every shard and is fetched now, so a
      * release that cannot be read is refused before any of it is sent.
-     *
-     * @param period the time up to the release, if the rows are to have its change and its marks
      */
+    public Table all(Release release, Selection selection, boolean minuteInRows) {
+        return all(release, null, selection, minuteInRows);
+    }
+
+    /** The same. With a period, the rows have its change and its marks too. */
     public Table all(Release release, @Nullable Period period, Selection selection, boolean minuteInRows) {
         if (period != null && period.spansDays()) {
             throw new Refusal(

@@ -1,9 +1,9 @@
 package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.estimate.Estimator;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
