@@ -173,6 +173,15 @@ class DelayedPeriodsTest extends WithStagedNode {
     }
 
     @Test
+    void aDayThatHasLostAShardIsNotAskedForItsDelays() throws Exception {
+        node.controller.givenUpOfSecondDay = List.of(0);
+        node.controller.announce();
+        List<JsonNode> hours = rows(HOURS + "&region=US");
+        assertThat(marks(hours)).isEqualTo("-?????");
+        assertThat(hours.getFirst().required("delayed_as_of").asString()).isEqualTo("2026-03-05T23:59:00Z");
+    }
+
+    @Test
     void daysOfEarlierVersionsKeepTheirColumns() throws Exception {
         DayPlan first = node.controller.plans.getFirst();
         node.controller.plans.set(

@@ -53,6 +53,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     /** The last release of the first day, which was abandoned if that is before its end. */
     volatile int endOfFirstDay = Minutes.lastOf(Minutes.day(FIRST));
 
+    volatile List<Integer> givenUpOfSecondDay = List.of();
     volatile int lostThrough;
     volatile boolean onTestClock = true;
     volatile boolean reachable = true;
@@ -91,7 +92,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                     Duration.ofHours(1),
                     Duration.ofMinutes(5),
                     closed,
-                    closed ? new Publication(last, List.of()) : null));
+                    closed ? new Publication(last, List.of()) : null).withGivenUp(plan.day() == Minutes.day(LATEST) ? givenUpOfSecondDay : List.of()));
         }
         long version = nextVersion();
         show(new View(

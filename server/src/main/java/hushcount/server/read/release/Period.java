@@ -67,8 +67,10 @@ public final class Period {
                 : UNMEASURED;
     }
 
+    /** A shard that was given up may have held the delays. That must not fail the reads of other keys, or of the day before. */
     private static boolean measuresDelays(Release release) {
-        return release.parameters().versions().measuresDelays();
+        return release.parameters().versions().measuresDelays()
+                && release.day().day().givenUpShards().isEmpty();
     }
 
     /** The lateness is at most a day, so that release lies in the period's last day or in the next. */
