@@ -344,3 +344,15 @@ It hid no loss. With real processes, 30 rows a release and two partitions, an ex
 That message did leave out that an empty topic needs `--from`. It now says so, and the case checks that too.
 The same reader looked for other dependence on order or speed, and found one: a case that waits only 10 s for Kafka could be the first to use transactions, whose log Kafka then has to create. The class now uses them once at its start.
 No second reader has checked these two additions.
+
+## With the marks of [G6](bugs/G6.md) and [G8](bugs/G8.md)
+
+The author of the fix wrote this. No second reader has checked it.
+
+| Test | Change |
+|---|---|
+| The simulation's check of P1 | It compared whole rows. `delayed` may change with `delayed_as_of`, so the two are taken out, and `delayed` must be the same for the same release. All other columns are compared as before. |
+| `CalibrationTest`, and the ledger tests that use `Fixtures.rules` or count a rollup's rows | They run under estimator version 3, which has no keys for delays, with the same expected values. `AccountantTest` and `LedgerModelTest` cover the new keys. |
+| `AccountantTest`, `CapRuleTest` | The sums of the budget include the delays' share. |
+| `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
+| `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |

@@ -35,6 +35,9 @@ final class Analyst {
 
     private record Answer(List<String> fields, long readableMinutes, List<Map<String, @Nullable Object>> rows) {}
 
+    /** A row's mark of a delay is an annotation as of a release. It must be the same whenever it names the same release. */
+    private record Mark(Question question, long readableMinutes, int row, Object asOf) {}
+
     private record Cell(int minute, List<String> key, String column) {}
 
     private static final int COPIES = 3;
@@ -45,6 +48,8 @@ final class Analyst {
     private final World world;
     private final Cluster cluster;
     private final Publications publications;
+
+    private final Map<Mark, Object> marks = new HashMap<>();
 
     /** The first answer for each number of readable minutes. */
     private final Map<Question, Map<Long, Answer>> answers = new LinkedHashMap<>();
@@ -175,6 +180,7 @@ final class Analyst {
             Release release = api.releases().at(question.minute());
             return read(question, release, question.ask(api, release));
         });
+        takeMarksOut(question, answer);
         Answer first =
                 answers.computeIfAbsent(question, _ -> new HashMap<>()).putIfAbsent(answer.readableMinutes(), answer);
         world.check(
@@ -193,6 +199,22 @@ final class Analyst {
                             .collect(Collectors.toSet())));
         }
         return answer;
+    }
+
+    /** Checks them, and leaves the values, which must never change. */
+    private void takeMarksOut(Question question, Answer answer) {
+        for (int row = 0; row < answer.rows().size(); row++) {
+            Object delayed = answer.rows().get(row).remove("delayed");
+            Object asOf = answer.rows().get(row).remove("delayed_as_of");
+            if (delayed != null && asOf != null) {
+                Mark mark = new Mark(question, answer.readableMinutes(), row, asOf);
+                Object first = marks.putIfAbsent(mark, delayed);
+                world.check(
+                        first == null || first.equals(delayed),
+                        Promise.P1_ONE_VALUE,
+                        () -> mark + " was " + first + ", and then " + delayed);
+            }
+        }
     }
 
     private static Answer read(Question question, Release release, Table table) throws IOException {
