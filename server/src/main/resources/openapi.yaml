@@ -12,6 +12,8 @@ paths:
     post:
       summary: Send events and get a verdict for each (role ingest)
       description: Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip.
+      parameters:
+        - {name: refusals_ok, in: query, description: "Answer 200 in place of 207, for log shippers that would send again.", schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -33,6 +35,29 @@ paths:
         "200":
           description: For producers that keep a position for each cluster, as the Kafka connector does.
           content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ingest/bookmarks:
+    get:
+      summary: How far a connector has read each partition (role ingest)
+      parameters:
+        - {name: reader, in: query, required: true, schema: {type: string}, example: plays}
+      responses:
+        "200":
+          description: None for a reader that has saved none.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Bookmarks"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Save how far a connector has read (role ingest)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Bookmarks"}
+            example: {places: [{reader: plays, partition: 0, log: a-topic-id, offset: 1200}]}
+      responses:
+        "200":
+          description: Most of the controller's nodes have synced them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Bookmarks"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/fields:
     get:
@@ -272,9 +297,12 @@ paths:
       summary: Replace the catalogue (role operator)
       parameters:
         - {name: field, in: query, description: The key field that it describes. By default the first., schema: {type: string}}
+        - {name: split_artist, in: query, description: "What stands between several artists in one cell, or empty text for nothing. The other columns have such a parameter too.", schema: {type: string, default: "; "}}
+        - {name: date_format, in: query, description: "For release dates that do not start with their year, such as M/d/yyyy.", schema: {type: string}}
+        - {name: keep_spaces, in: query, description: Spaces around an id are part of it., schema: {type: boolean, default: false}}
         - {name: names, in: query, description: "For the field or a column, its name in the body, as in track=isrc.", style: form, explode: true, schema: {type: object, additionalProperties: {type: string}}}
       requestBody:
-        description: Records with the field and any of title, artist, album, label and released. A track has one for each artist.
+        description: Records with the field and any of title, artist, album, label and released. Several artists are a list in one, or have one each.
         required: true
         content:
           text/csv: {}
@@ -490,6 +518,7 @@ components:
               columns: {type: array, items: {enum: [title, artist, album, label, released]}}
               rows: {type: integer}
               stored: {type: [string, "null"], format: date-time}
+              warnings: {type: array, items: {type: string}, description: After a replacement. Cells that may mean something else than they were read as.}
     Rows:
       description: Rows. Only JSON has the members beside them.
       content:
@@ -506,6 +535,20 @@ components:
         text/csv: {}
         application/vnd.apache.parquet: {}
   schemas:
+    Bookmarks:
+      type: object
+      required: [places]
+      properties:
+        places:
+          type: array
+          items:
+            type: object
+            required: [reader, partition, log, offset]
+            properties:
+              reader: {type: string, maxLength: 64}
+              partition: {type: integer}
+              log: {type: string, maxLength: 64, description: Tells a partition from an earlier one of its name.}
+              offset: {type: integer, description: The first that was not read.}
     Since: {description: "A minute's start, a date, or a length of time before the release, such as 1h.", type: string}
     Zone: {description: "Of plain dates and of per's periods, such as America/New_York or -05:00. The default is UTC or, with per, the offset of from.", type: string}
     Time: {type: string, format: date-time}

@@ -1,10 +1,12 @@
 package hushcount.server.http;
 
 import hushcount.client.EventBuffer;
+import hushcount.formats.Json;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.server.admin.Refusal;
+import hushcount.server.ingest.Bookmarks;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.RouteTable;
@@ -14,8 +16,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MimeTypes;
+import tools.jackson.core.JacksonException;
 
 /** The producers' requests. A body is read to its end before any event is sent on, so a refused one counts nothing. */
 final class IngestEndpoints {
@@ -42,6 +46,8 @@ final class IngestEndpoints {
                         "/v1/ingest/cluster",
                         RequestClass.INGEST,
                         exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
+                Route.get(Bookmarks.HTTP_PATH, RequestClass.INGEST, this::readBookmarks),
+                Route.post(Bookmarks.HTTP_PATH, RequestClass.INGEST, this::saveBookmarks),
                 Route.get(
                         PlannedFields.HTTP_PATH,
                         RequestClass.INGEST,
@@ -56,8 +62,32 @@ final class IngestEndpoints {
                                         ingest.encodedRoute(exchange.accepts(RouteTable.WITH_CELLS)))));
     }
 
+    private void readBookmarks(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        String reader = query.option("reader");
+        query.requireNoMore();
+        if (reader == null) {
+            throw new Refusal(400, "Give the reader whose bookmarks you want.");
+        }
+        exchange.reply().json(ingest.bookmarks().of(reader));
+    }
+
+    private void saveBookmarks(Exchange exchange) throws IOException, InterruptedException {
+        byte[] body = exchange.body(1, HEAP_PER_BYTE).readAllBytes();
+        Bookmarks.Places places;
+        try {
+            places = Json.read(body, Bookmarks.Places.class);
+        } catch (JacksonException e) {
+            throw new Refusal(400, "The body is no list of bookmarks: " + Json.explain(e));
+        }
+        ingest.bookmarks().save(places);
+        exchange.reply().json(places);
+    }
+
     private void events(Exchange exchange) throws IOException, InterruptedException {
         EventReader.Format format = format(exchange);
+        // Log shippers take 207 for a failure, and would send refused events again and again.
+        int statusIfRefused = new Query(exchange, Set.of()).flag("refusals_ok") ? 200 : 207;
         LimitedBody body = exchange.body(MOST_MEBIBYTES, HEAP_PER_BYTE);
         EventBuffer events =
                 ingest.newBuffer(Math.clamp(exchange.request().getLength() / USUAL_EVENT_BYTES, 16, MOST_EVENTS));
@@ -96,6 +126,7 @@ final class IngestEndpoints {
         }
         Results.write(
                 ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil),
+                statusIfRefused,
                 exchange.reply());
     }
 
