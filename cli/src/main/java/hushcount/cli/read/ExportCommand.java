@@ -71,7 +71,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "TIME",
-            description = "Add each row's change over this time within its day, such as 1h, and whether that period was delayed.")
+            description =
+                    "Add each row's change over this time within its day, such as 1h, and whether that period was delayed.")
     @Nullable
     String since;
 

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e;
 
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +37,8 @@ class DelayedFeedIT {
             play(cluster);
             Cli cli = Cli.in(work);
             assertThat(List.of("US", "DE"))
-                    .map(region -> rows(cli, cluster, "get", "track=t", "region=" + region, "--since=1h", "--against=1h")
+                    .map(region -> rows(
+                                    cli, cluster, "get", "track=t", "region=" + region, "--since=1h", "--against=1h")
                             .getFirst())
                     .map(row -> row.required("movement") + " " + row.required("moved") + " " + row.required("delayed"))
                     .containsExactly("1800 null true", "2400 true false");
@@ -61,7 +63,7 @@ class DelayedFeedIT {
                 }
             }
         }
-        cluster.setClock(FIVE.plus(ofMinutes(120)));
+        cluster.setClock(FIVE.plus(ofHours(2)));
         cluster.awaitPublished(FIVE.plus(ofMinutes(119)));
     }
 
