@@ -35,10 +35,17 @@ enum Bug {
                 .scales();
         // The tallies' and the activity's scales do not depend on the points, so only the delays' change.
         int keys = parameters.keys().size();
-        List<Double> scales = Stream.concat(right.scales().stream().limit(keys), ofOnePoint.stream().skip(keys))
+        List<Double> scales = Stream.concat(
+                        right.scales().stream().limit(keys), ofOnePoint.stream().skip(keys))
                 .toList();
         return new Calibration(
-                parameters, right.levelShares(), right.z(), right.anchorZ(), scales, right.floors(), right.preferredKeys());
+                parameters,
+                right.levelShares(),
+                right.z(),
+                right.anchorZ(),
+                scales,
+                right.floors(),
+                right.preferredKeys());
     }
 
     Calibration inLedger(Calibration right) {

@@ -52,8 +52,8 @@ class AuditTest {
     void theWorstListenerSpendsTheDelaysShareAndNoMore(Scenario scenario) {
         Audit audit = new Audit(scenario);
         Attack attack = audit.attack(Bug.NONE);
-        double share = (Math.pow(attack.shift(), 2) - Math.pow(attack.shiftOfScores(), 2))
-                / Math.pow(audit.allowedShift(), 2);
+        double share =
+                (Math.pow(attack.shift(), 2) - Math.pow(attack.shiftOfScores(), 2)) / Math.pow(audit.allowedShift(), 2);
         assertThat(share).isBetween(0.99 * Delays.SHARE, Delays.SHARE);
     }
 
