@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 3;
+    private static final int NEWEST_ESTIMATOR = 4;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -44,6 +44,16 @@ public record RuleVersions(int capRule, int estimator) {
     /** Under the first two estimators, what an anchor minute shows moves every estimate at once. */
     public boolean estimatesGlide() {
         return estimator >= 3;
+    }
+
+    /** The first three estimators keep no {@link Delays}, so their days' periods have no mark for them. */
+    public boolean measuresDelays() {
+        return estimator >= 4;
+    }
+
+    /** Under the first three estimators, a known key that noise alone may have listed is not marked, and is ranked. */
+    boolean marksUnconfirmedKeys() {
+        return estimator >= 4;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
