@@ -15,6 +15,8 @@ import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import javax.crypto.Cipher;
 import javax.crypto.ShortBufferException;
 import javax.crypto.spec.IvParameterSpec;
@@ -36,8 +38,11 @@ public final class DayKey {
 
     private final SecretKeySpec key;
 
+    /** Making a cipher and expanding its key costs more than a small read. These go with the key, when that is forgotten. */
+    private final Queue<Cipher> spareCiphers = new ArrayBlockingQueue<>(4);
+
     /** Encrypts or decrypts consecutive bytes, which in counter mode is the same thing. */
-    public static final class Stream {
+    public final class Stream implements AutoCloseable {
         private final Cipher cipher;
 
         private Stream(Cipher cipher) {
@@ -51,6 +56,12 @@ public final class DayKey {
             } catch (ShortBufferException e) {
                 throw new IllegalArgumentException(e);
             }
+        }
+
+        /** Must come only once. */
+        @Override
+        public void close() {
+            spareCiphers.offer(cipher);
         }
     }
 
@@ -149,7 +160,8 @@ public final class DayKey {
                 .putLong(offset / CIPHER_BLOCK_BYTES)
                 .array();
         try {
-            Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            Cipher spare = spareCiphers.poll();
+            Cipher cipher = spare != null ? spare : Cipher.getInstance("AES/CTR/NoPadding");
             cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(counter));
             return new Stream(cipher);
         } catch (GeneralSecurityException e) {

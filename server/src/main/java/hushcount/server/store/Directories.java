@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Directory operations that survive a power cut. A file's name is durable only once its directory is synced. */
@@ -26,8 +27,15 @@ public final class Directories {
     }
 
     public static void syncTree(Path directory) throws IOException {
+        syncTree(directory, Set.of());
+    }
+
+    /** Leaves out files whose content is synced already. Their names are made durable all the same. */
+    static void syncTree(Path directory, Set<Path> synced) throws IOException {
         for (Path path : walk(directory).reversed()) {
-            sync(path);
+            if (!synced.contains(path)) {
+                sync(path);
+            }
         }
     }
 

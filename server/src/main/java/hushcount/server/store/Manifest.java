@@ -34,7 +34,7 @@ public final class Manifest {
         Files.writeString(voucherOf(file), Integer.toString(checksum));
     }
 
-    /** The same for many files of one folder, by name. One note for all costs far less than one for each. */
+    /** The same for many files of one folder, by name, whose content is on the disk already. Sealing then opens none of them. */
     public static void vouchForAll(Path folder, Map<String, Integer> checksums) throws IOException {
         Files.write(
                 folder.resolve(VOUCHER),
@@ -48,13 +48,15 @@ public final class Manifest {
         Files.deleteIfExists(directory.resolve(NAME));
         List<Path> files = new ArrayList<>();
         Map<Path, Integer> vouched = new HashMap<>();
+        Map<Path, Integer> synced = new HashMap<>();
         for (Path file : Directories.filesUnder(directory)) {
             if (file.toString().endsWith(VOUCHER)) {
-                redeem(file, vouched);
+                redeem(file, file.endsWith(VOUCHER) ? synced : vouched);
             } else {
                 files.add(file);
             }
         }
+        vouched.putAll(synced);
         try (var output = new ChecksummedOutput(directory.resolve(NAME), FORMAT)) {
             for (Path file : files) {
                 output.writeSized(directory.relativize(file).toString().getBytes(UTF_8));
@@ -63,7 +65,7 @@ public final class Manifest {
             }
             output.commitUnsynced();
         }
-        Directories.syncTree(directory);
+        Directories.syncTree(directory, synced.keySet());
     }
 
     /** Reads every recorded file, and throws {@link DamagedFileException} for the first that is missing or changed. */
@@ -138,6 +140,14 @@ public final class Manifest {
 
     private static int checksum(Path file) throws IOException {
         CRC32C crc = new CRC32C();
+        long size = Files.size(file);
+        if (size >= READ_BYTES && size % DirectInput.BLOCK_BYTES == 0) {
+            // A ledger's files, which are gigabytes, would otherwise push the counters' out of the page cache.
+            try (var input = new DirectInput(file, DirectInput.worksFor(file))) {
+                input.read(0, size / DirectInput.BLOCK_BYTES, blocks -> crc.update(blocks.asByteBuffer()));
+            }
+            return (int) crc.getValue();
+        }
         ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
         try (FileChannel channel = FileChannel.open(file)) {
             while (DiskReads.attempt(file, () -> channel.read(buffer.clear())) >= 0) {

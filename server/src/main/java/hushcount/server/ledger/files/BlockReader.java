@@ -64,17 +64,18 @@ final class BlockReader implements AutoCloseable {
         long end = offset + target.byteSize();
         block = offset / CONTENT_BYTES_A_BLOCK;
         long count = Math.ceilDiv(end, CONTENT_BYTES_A_BLOCK) - block;
-        DayKey.Stream cipher = key.stream(file.number(), block * BLOCK_BYTES);
         traffic.noteRead(count * BLOCK_BYTES);
-        input.read(block, count, blocks -> {
-            for (long at = 0; at < blocks.byteSize(); at += BLOCK_BYTES, block++) {
-                decrypt(cipher, blocks, at);
-                long start = block * CONTENT_BYTES_A_BLOCK;
-                long from = Math.max(offset, start);
-                int length = (int) (Math.min(end, start + CONTENT_BYTES_A_BLOCK) - from);
-                MemorySegment.copy(plain, (int) (from - start), target, JAVA_BYTE, from - offset, length);
-            }
-        });
+        try (DayKey.Stream cipher = key.stream(file.number(), block * BLOCK_BYTES)) {
+            input.read(block, count, blocks -> {
+                for (long at = 0; at < blocks.byteSize(); at += BLOCK_BYTES, block++) {
+                    decrypt(cipher, blocks, at);
+                    long start = block * CONTENT_BYTES_A_BLOCK;
+                    long from = Math.max(offset, start);
+                    int length = (int) (Math.min(end, start + CONTENT_BYTES_A_BLOCK) - from);
+                    MemorySegment.copy(plain, (int) (from - start), target, JAVA_BYTE, from - offset, length);
+                }
+            });
+        }
     }
 
     private void decrypt(DayKey.Stream cipher, MemorySegment blocks, long at) throws DamagedFileException {

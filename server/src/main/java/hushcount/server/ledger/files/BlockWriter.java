@@ -84,6 +84,7 @@ final class BlockWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        cipher.close();
         output.close();
         if (!finished) {
             Files.deleteIfExists(path);

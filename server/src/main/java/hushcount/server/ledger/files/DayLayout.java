@@ -20,7 +20,7 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
     /**
      * The tails may grow to the images' size divided by this. Longer tails make for fewer checkpoints, and slower opening.
      */
-    private static final int IMAGE_BYTES_A_TAIL_BYTE = 3;
+    private static final int IMAGE_BYTES_A_TAIL_BYTE = 2;
 
     /** Leaves out the runs that no slot lacks. */
     DayLayout {
@@ -43,7 +43,8 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
     }
 
     HashRange range() {
-        return new HashRange(slots.getFirst().range().first(), slots.getLast().range().last());
+        return new HashRange(
+                slots.getFirst().range().first(), slots.getLast().range().last());
     }
 
     List<HashRange> ranges() {

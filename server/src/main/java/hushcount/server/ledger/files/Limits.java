@@ -9,7 +9,7 @@ package hushcount.server.ledger.files;
  * @param mostRuns how many runs a slot's image may lack, since opening the slot takes a read for each
  */
 public record Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns) {
-    public static final Limits DEFAULT = new Limits(4 << 20, 2 << 20, 24 << 20, 64);
+    public static final Limits DEFAULT = new Limits(4 << 20, 16 << 20, 24 << 20, 128);
 
     public Limits {
         if (runBytes < 1 || leastTailBytes < 1 || slotBytes < 1 || mostRuns < 1) {

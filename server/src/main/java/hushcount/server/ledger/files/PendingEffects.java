@@ -160,6 +160,7 @@ final class PendingEffects {
     }
 
     private Piece pieceOf(int slot, boolean isClosed) {
-        return new Piece(slots.get(slot), new Effects(buffers[slot], 0, filled[slot] / effectBytes, effectBytes), isClosed);
+        return new Piece(
+                slots.get(slot), new Effects(buffers[slot], 0, filled[slot] / effectBytes, effectBytes), isClosed);
     }
 }
