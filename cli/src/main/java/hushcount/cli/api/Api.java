@@ -1,5 +1,6 @@
 package hushcount.cli.api;
 
+import hushcount.wire.NodeUrls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.formats.Json;
@@ -284,7 +285,7 @@ public final class Api {
                         .mapToObj(later -> urls.get((first + later) % urls.size()))
                         .toList();
                 Optional<HttpResponse<InputStream>> response =
-                        watch.send(request.uri(url.resolve(path)).build(), untried);
+                        watch.send(request.uri(NodeUrls.at(url, path)).build(), untried);
                 if (response.isPresent()) {
                     current = index;
                     return response.get();

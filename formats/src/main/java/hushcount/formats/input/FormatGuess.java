@@ -26,6 +26,9 @@ final class FormatGuess {
         while ("#/`".indexOf(input.at(offset)) >= 0) {
             offset = nextLine(input, offset);
         }
+        if (input.at(offset) == '[' && (input.at(offset + 1) == '{' || Input.isBlank(input.at(offset + 1)))) {
+            throw new BadInputException("a comment or a code fence stands above the JSON array; JSON has none, so take it out");
+        }
         int lineEnd = input.find(offset, '\n', '\r');
         if (input.at(offset) != '{') {
             // What tail -c or split -b leaves of NDJSON starts in the middle of a record.

@@ -77,7 +77,7 @@ public final class KeyRecords {
         return trimmed;
     }
 
-    /** No-break spaces count too, as they come with text that was copied from a page. */
+    /** Text that was copied from a page brings no-break spaces, and a fixed-width export zero bytes. */
     public static String withoutOuterSpaces(String text) {
         int from = 0;
         int to = text.length();
@@ -91,7 +91,7 @@ public final class KeyRecords {
     }
 
     private static boolean isSpace(char c) {
-        return Character.isWhitespace(c) || Character.isSpaceChar(c);
+        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == 0;
     }
 
     /** Empty if the field is optional and the record lacks it, or if it has {@link #items}. */

@@ -35,7 +35,7 @@ class KeyRecordsTest {
 
     @Test
     void aNoBreakSpaceIsOneTooAndAKeyNeedsMoreThanSpaces() throws IOException {
-        assertThat(read("region\nUS\u00A0", false)).containsExactly("US");
+        assertThat(read("region\nUS\u00A0\nDE\0", false)).containsExactly("US", "DE");
         assertThatThrownBy(() -> read("{\"region\":\" \"}", false)).hasMessageContainingAll("line 1", "only spaces");
     }
 

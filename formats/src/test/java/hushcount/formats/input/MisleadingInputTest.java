@@ -336,6 +336,7 @@ class MisleadingInputTest {
         assertThatThrownBy(() -> read(HEADER.strip() + ",x".repeat(1021) + "\n"))
                 .hasMessageContaining("1,024 columns");
         assertThatThrownBy(() -> read("(\265/\375\4X".getBytes(ISO_8859_1))).hasMessageContaining("zstd");
+        assertThatThrownBy(() -> read("```json\n[" + GOOD + "]\n```")).hasMessageContaining("above the JSON array");
         assertThatThrownBy(() -> read("PAR1\25\0")).hasMessageContaining("Parquet");
         assertThatThrownBy(() -> read(HEADER.getBytes(UTF_16LE))).hasMessageContaining("UTF-16");
         assertThatThrownBy(() -> read(HEADER.getBytes(UTF_16BE))).hasMessageContaining("UTF-16");

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import org.eclipse.jetty.http.HttpMethod;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.wire.ByteWriter;
@@ -151,6 +152,12 @@ final class Reply extends OutputStream {
         if (!response.isCommitted() && request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
             // Without this, Jetty ends the answer to a "Connection: close" by closing, as a crash would.
             response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+            // Or nginx holds a stream's lines back until its buffer is full.
+            header("X-Accel-Buffering", "no");
+        }
+        if (isHead()) {
+            Content.Sink.write(response, false, ByteBuffer.allocate(0));
+            throw new IOException("a HEAD request needs no more of the answer");
         }
         boolean hadTurn = hasTurn;
         endTurn();
@@ -173,13 +180,17 @@ final class Reply extends OutputStream {
 
     /** Ends the answer without holding a thread. */
     void finish(Callback callback) {
-        if (broken) {
+        if (broken && !isHead()) {
             callback.failed(new QuietException.Exception("the answer cannot be completed"));
         } else if (response.getStatus() < 400 || awaitsContinue()) {
             send(callback);
         } else {
             send(Callback.from(() -> discardBody(callback), callback::failed));
         }
+    }
+
+    private boolean isHead() {
+        return HttpMethod.HEAD.is(request.getMethod());
     }
 
     private boolean awaitsContinue() {
