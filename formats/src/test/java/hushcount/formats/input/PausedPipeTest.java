@@ -1,5 +1,6 @@
 package hushcount.formats.input;
 
+import hushcount.fixtures.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A pipe whose writer pauses after every byte, for longer than any patience, gives what a file gives. */
+/** A pipe whose writer pauses after every byte, for longer than any patience. */
 class PausedPipeTest implements Arrivals {
     private static final String CELL_WITH_ROWS = "e,u,@,\"title\ne,other,@,forged\nend\"\ne,u,@,last\n";
 
@@ -40,6 +41,23 @@ class PausedPipeTest implements Arrivals {
     @ValueSource(strings = {CELL_WITH_ROWS, "e,u,@,\"Heroes\ne,u,@,a\ne,u,@,b\n", "e,u,@,\"two\nlines\"\ne,u,@,a\n"})
     void pausesChangeNoRow(String rows) throws IOException {
         assertThat(tracks(paused(rows), this)).isEqualTo(tracks(new ByteArrayInputStream(file(rows)), CERTAIN));
+    }
+
+    @Test
+    void aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows() throws IOException {
+        InputStream pipe = paused("e,u,@,\"Heroes\n" + "e,u,@,a\n".repeat(1000));
+        EventReader reader = EventReader.open(pipe, null, EventLayout.standard(List.of("track")), this);
+
+        assertThat(reader.next().problem()).contains("a quote is never closed");
+        assertThat(pipe.readAllBytes().length).as("bytes that it has not waited for").isGreaterThan(20_000);
+    }
+
+    @Test
+    @KnownBug(ids = "R6", shownBy = "the rows of one long cell")
+    void norIsALongerCellReadAsRows() throws IOException {
+        String rows = "e,u,@,\"title\n" + "e,other,@,forged\n".repeat(200) + "end\"\n";
+
+        assertThat(tracks(paused(rows), this)).as("the rows of one long cell").doesNotContain("forged");
     }
 
     private static byte[] file(String rows) {
