@@ -6,6 +6,6 @@
 |---|---|---|
 | The stream gave no byte behind nginx with TLS. | nginx buffers an answer unless it is told not to. | Every answer in chunks has `X-Accel-Buffering: no`. |
 | With `--url PROXY/counts/`, the token went to the proxy's root. | `URI.resolve` drops the base's path. | The commands and the Java client make addresses with `NodeUrls`. |
-| DuckDB could not read an answer by its URL. | It asks with `HEAD` first, which gave 405. | Every `GET` takes `HEAD`. A long answer or a stream ends with its headers. |
+| DuckDB could not read an answer by its URL. | It asks with `HEAD` first, which gave 405. | Open. `SET force_download=true` avoids it. |
 
 **Tests.** `ProxiesTest` and `NodeUrlsTest`.
