@@ -1,12 +1,12 @@
 package hushcount.cli.api;
 
-import hushcount.wire.NodeUrls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.wire.NodeUrls;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

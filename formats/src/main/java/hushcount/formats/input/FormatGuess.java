@@ -27,7 +27,8 @@ final class FormatGuess {
             offset = nextLine(input, offset);
         }
         if (input.at(offset) == '[' && (input.at(offset + 1) == '{' || Input.isBlank(input.at(offset + 1)))) {
-            throw new BadInputException("a comment or a code fence stands above the JSON array; JSON has none, so take it out");
+            throw new BadInputException(
+                    "a comment or a code fence stands above the JSON array; JSON has none, so take it out");
         }
         int lineEnd = input.find(offset, '\n', '\r');
         if (input.at(offset) != '{') {

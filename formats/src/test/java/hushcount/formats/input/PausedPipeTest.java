@@ -1,9 +1,9 @@
 package hushcount.formats.input;
 
-import hushcount.fixtures.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,7 +49,9 @@ class PausedPipeTest implements Arrivals {
         EventReader reader = EventReader.open(pipe, null, EventLayout.standard(List.of("track")), this);
 
         assertThat(reader.next().problem()).contains("a quote is never closed");
-        assertThat(pipe.readAllBytes().length).as("bytes that it has not waited for").isGreaterThan(20_000);
+        assertThat(pipe.readAllBytes().length)
+                .as("bytes that it has not waited for")
+                .isGreaterThan(20_000);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import org.eclipse.jetty.http.HttpMethod;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.wire.ByteWriter;
@@ -13,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;

@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
-import hushcount.fixtures.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.net.http.HttpResponse.BodyHandlers;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,9 @@ class ProxiesTest extends WithStagedNode {
     @Test
     @KnownBug(ids = "G17", shownBy = "the status of HEAD")
     void headIsAnsweredLikeGet() throws Exception {
-        assertThat(node.client.send(node.request("analyst", "/v1/top").HEAD().build(), BodyHandlers.discarding()).statusCode())
+        assertThat(node.client
+                        .send(node.request("analyst", "/v1/top").HEAD().build(), BodyHandlers.discarding())
+                        .statusCode())
                 .as("the status of HEAD")
                 .isEqualTo(200);
     }
