@@ -141,7 +141,8 @@ final class LedgerFilesBenchmark implements Callable<Integer> {
                     time(Phase.APPEND, files, () -> files.append(DAY, calibration, effects));
                     logged += effects.count();
                     if (effects.count() > 0) {
-                        sample.add(new Sent(effects.listenerHash(0), effects.listenerTag(0), effects.id(0), effects.mark(0)));
+                        sample.add(new Sent(
+                                effects.listenerHash(0), effects.listenerTag(0), effects.id(0), effects.mark(0)));
                     }
                     suspects += leader.suspects().size();
                 }

@@ -64,7 +64,7 @@ final class EntryCipher {
             long nonce = random.nextLong();
             byte[] check = new byte[CHECK_BYTES];
             LittleEndian.putInt(check, 0, Crc.of(bytes, part.offset(), part.length()));
-            apply(key.stream(nonce, 0), check, bytes, part);
+            apply(key, nonce, check, bytes, part);
             list.writeVarint(part.day()).writeVarint(part.offset()).writeVarint(part.length());
             list.writeLong(nonce).writeRaw(check);
         }
@@ -94,7 +94,7 @@ final class EntryCipher {
                 blank(bytes, part);
                 continue;
             }
-            apply(key.stream(nonce, 0), check, bytes, part);
+            apply(key, nonce, check, bytes, part);
             if (LittleEndian.getInt(check, 0) != Crc.of(bytes, part.offset(), part.length())) {
                 throw new DamagedFileException(
                         keys.fileOf(part.day()), "it is not the key of entry " + entry.getIndex());
@@ -118,13 +118,15 @@ final class EntryCipher {
     }
 
     /** In place, by small pieces: the JDK uses the processor's AES instructions in full only once it has had many calls. */
-    private static void apply(DayKey.Stream cipher, byte[] check, byte[] bytes, Part part) {
+    private static void apply(DayKey key, long nonce, byte[] check, byte[] bytes, Part part) {
         byte[] piece = Arrays.copyOf(check, Math.clamp(part.length(), CHECK_BYTES, PIECE_BYTES));
-        cipher.apply(piece, 0, CHECK_BYTES, check, 0);
-        for (int done = 0; done < part.length(); done += piece.length) {
-            int length = Math.min(piece.length, part.length() - done);
-            System.arraycopy(bytes, part.offset() + done, piece, 0, length);
-            cipher.apply(piece, 0, length, bytes, part.offset() + done);
+        try (DayKey.Stream cipher = key.stream(nonce, 0)) {
+            cipher.apply(piece, 0, CHECK_BYTES, check, 0);
+            for (int done = 0; done < part.length(); done += piece.length) {
+                int length = Math.min(piece.length, part.length() - done);
+                System.arraycopy(bytes, part.offset() + done, piece, 0, length);
+                cipher.apply(piece, 0, length, bytes, part.offset() + done);
+            }
         }
     }
 }

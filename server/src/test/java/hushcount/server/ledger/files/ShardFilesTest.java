@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.env.Environment;
 import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.raft.host.DamageTest;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
@@ -16,6 +18,7 @@ import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -72,7 +75,12 @@ class ShardFilesTest {
             assertThat(filesOf("scratch", ".ids"))
                     .anyMatch(file -> file.toFile().length() > 300 << 10);
             history.assertHeldBy(files, DAY, history.size());
+            Manifest.verify(Snapshots.take(files, root.resolve("snapshot")));
         }
+        DamageTest.flipAByte(filesOf("snapshot", ".ids").stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow());
+        assertThatThrownBy(() -> Manifest.verify(root.resolve("snapshot"))).isInstanceOf(DamagedFileException.class);
     }
 
     @Test
