@@ -37,6 +37,17 @@ public interface ReplicatedMachine {
         return false;
     }
 
+    /** Asked often, and may overlap other calls. Throws if the machine has found on its own that it must be loaded again. */
+    default void check() throws IOException {}
+
+    /**
+     * Whether a snapshot only links to the files that are the machine's state, and whose blocks it checks as it reads them. Then
+     * a snapshot costs little however large it is, a start need not read it through, and memory cannot replace damaged files.
+     */
+    default boolean keepsStateInFiles() {
+        return false;
+    }
+
     /** Comes when {@link Replica#isLeader} may just have become true. Unlike the others, on any thread; must not block. */
     default void mayLead() {}
 

@@ -62,8 +62,20 @@ public final class Proposer {
             List<DayRules> days,
             int splitChild) {}
 
+    /** Gets an entry's time, rules and split into the shard's log, and its events judged. */
+    public interface Log {
+        /** Completes once all that is committed, with the verdicts of each batch. Fails as {@link Replica#propose} does. */
+        CompletableFuture<List<Verdicts>> add(Entry entry);
+
+        /** Logs the events themselves, for the copies to judge as they apply them. */
+        static Log ofEvents(Replica replica) {
+            return entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer);
+        }
+    }
+
     private final Environment env;
     private final Replica replica;
+    private final Log log;
     private final Runnable wake;
     private final Backlog backlog = new Backlog();
     private final Pace pace;
@@ -80,7 +92,8 @@ public final class Proposer {
     private volatile long easeNanos;
 
     /** Runs {@code wake} when {@link #lead} has new work. */
-    public Proposer(Environment env, Replica replica, Runnable wake) {
+    public Proposer(Environment env, Replica replica, Log log, Runnable wake) {
+        this.log = log;
         this.env = env;
         pace = new Pace(env.nanoTime());
         easeNanos = env.nanoTime();
@@ -188,8 +201,8 @@ public final class Proposer {
         return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, OptionalLong.of(tag));
     }
 
-    private CompletableFuture<byte[]> propose(Entry entry) {
-        return replica.propose(entry.encode()).whenComplete((_, failure) -> {
+    private CompletableFuture<List<Verdicts>> propose(Entry entry) {
+        return log.add(entry).whenComplete((_, failure) -> {
             if (failure != null) {
                 tagIsSpent = true;
             }
@@ -197,7 +210,7 @@ public final class Proposer {
     }
 
     private void seal(Entry entry) {
-        CompletableFuture<byte[]> applied = propose(entry);
+        CompletableFuture<List<Verdicts>> applied = propose(entry);
         sealing = true;
         var _ = applied.whenComplete((_, failure) -> {
             sealing = false;
@@ -208,13 +221,13 @@ public final class Proposer {
     }
 
     private void send(Entry entry, List<Part> parts, Supplier<CompletableFuture<Boolean>> timeInDoubt) {
-        CompletableFuture<byte[]> applied = propose(entry);
+        CompletableFuture<List<Verdicts>> applied = propose(entry);
         inFlight.incrementAndGet();
         CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
                     inFlight.decrementAndGet();
                     wake.run();
                 })
-                .thenCompose(answer -> RefusalsByTime.takenBackIf(timeInDoubt, Entry.decodeAnswer(answer)));
+                .thenCompose(verdicts -> RefusalsByTime.takenBackIf(timeInDoubt, verdicts));
         var _ = env.within(Duration.ofNanos(parts.getFirst().arrivalNanos + ANSWER_NANOS - env.nanoTime()), judged)
                 .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
     }

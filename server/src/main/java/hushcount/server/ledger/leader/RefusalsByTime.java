@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** {@code early} and {@code late} are final, so they become {@code retry} while the clocks give no trustworthy time. */
-final class RefusalsByTime {
+public final class RefusalsByTime {
     private RefusalsByTime() {}
 
     /** The clocks are asked only if there is such a refusal. */
@@ -33,7 +33,7 @@ final class RefusalsByTime {
         return false;
     }
 
-    private static void takeBack(Verdicts verdicts) {
+    public static void takeBack(Verdicts verdicts) {
         for (int index = 0; index < verdicts.size(); index++) {
             if (isOne(verdicts.verdict(index))) {
                 verdicts.set(index, Verdict.RETRY);

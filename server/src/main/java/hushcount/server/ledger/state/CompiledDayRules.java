@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A day's rules, made ready for the events of batches with given fields. */
-final class CompiledDayRules {
+public final class CompiledDayRules {
     final DayRules rules;
     final Admission admission;
     final PreferredKeys.Filter preferences;
@@ -27,7 +27,7 @@ final class CompiledDayRules {
 
     private boolean mainKeyIsAllValues;
 
-    CompiledDayRules(DayRules rules) {
+    public CompiledDayRules(DayRules rules) {
         this.rules = rules;
         this.admission = new Admission(rules.calibration());
         this.preferences = rules.calibration().preferences();
@@ -41,7 +41,7 @@ final class CompiledDayRules {
                 .toArray();
     }
 
-    void turnTo(EventBatch batch) {
+    public void turnTo(EventBatch batch) {
         if (!batch.fields().equals(fields)) {
             fields = batch.fields();
             runs = keys.stream()
@@ -67,7 +67,7 @@ final class CompiledDayRules {
         return ends.build().toArray();
     }
 
-    boolean hasAllFields() {
+    public boolean hasAllFields() {
         return runs.length > 0;
     }
 

@@ -50,12 +50,12 @@ public record DayRules(
                 new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack));
     }
 
-    static void writeAll(Collection<DayRules> days, ByteWriter out) {
+    public static void writeAll(Collection<DayRules> days, ByteWriter out) {
         out.writeVarint(days.size());
         days.forEach(rules -> out.writeBytes(Json.write(rules)));
     }
 
-    static List<DayRules> readAll(ByteReader in) {
+    public static List<DayRules> readAll(ByteReader in) {
         return Stream.generate(() -> Json.read(in.readBytes(), DayRules.class))
                 .limit(in.readCount())
                 .toList();

@@ -23,7 +23,7 @@ public final class Fence {
     private final Map<Long, Long> aboveFloor = new TreeMap<>();
     private long floor;
 
-    Fence() {}
+    public Fence() {}
 
     /** Grows with time, so that producers who send wild numbers can never leave the others without a higher one. */
     public static long ceiling(int openMinute) {
@@ -38,12 +38,19 @@ public final class Fence {
         return ceiling(order.nextMinute()) / 2 + (order.serial() << TRY_BITS);
     }
 
-    long floor() {
+    public Fence copy() {
+        Fence copy = new Fence();
+        copy.floor = floor;
+        copy.aboveFloor.putAll(aboveFloor);
+        return copy;
+    }
+
+    public long floor() {
         return floor;
     }
 
     /** Whether a batch may be judged. If so, its producer's lower numbers are shut out from now on. */
-    boolean admit(Stamp stamp) {
+    public boolean admit(Stamp stamp) {
         if (stamp.producer() == EVERY_PRODUCER) {
             raiseFloor(stamp.number());
             return false;
@@ -68,12 +75,12 @@ public final class Fence {
         aboveFloor.values().removeIf(number -> number <= floor);
     }
 
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.writeLong(floor).writeVarint(aboveFloor.size());
         aboveFloor.forEach((producer, number) -> out.writeLong(producer).writeLong(number));
     }
 
-    static Fence readFrom(ByteReader in) {
+    public static Fence readFrom(ByteReader in) {
         Fence fence = new Fence();
         fence.floor = in.readLong();
         for (int left = in.readCount(); left > 0; left--) {

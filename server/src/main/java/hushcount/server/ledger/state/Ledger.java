@@ -12,11 +12,9 @@ import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
-import hushcount.wire.HashRange;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +75,7 @@ public final class Ledger implements AutoCloseable {
         return new Ledger(
                 genesis,
                 scratch,
-                new Standing(shard.range(), origin.firstMinute(), 0, origin.notBeforeMillis(), List.of(), List.of()),
+                Standing.first(origin, shard),
                 new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute())),
                 new Fence());
     }
@@ -175,24 +173,18 @@ public final class Ledger implements AutoCloseable {
 
     public Effects apply(Entry entry) {
         Standing before = standing;
-        standing = before.after(entry);
+        standing = before.after(entry.rules(), entry.timeMillis());
         // Refused events are in the log too, though they leave nothing in a table.
         boolean forgotDay = days.forgetBefore(standing.firstKeptDay()) || before.forgetsDayBy(standing);
         days.follow(standing);
-        // A seal may end a day, whose rules the new standing lacks.
-        outflow.follow(before.rules());
-        Split split = null;
-        if (standing.openMinute() == before.openMinute()) {
-            outflow.passTime(before.timeMillis(), standing.timeMillis());
-            // A seal must not wait for this.
+        boolean seals = standing.openMinute() > before.openMinute();
+        int child = seals && !standing.children().contains(entry.splitChild()) ? entry.splitChild() : 0;
+        outflow.advance(before, standing, child, entry.tag());
+        Split split = child == 0 ? null : splitOff(child);
+        // A seal must not wait for this.
+        if (!seals) {
             tidy();
-        } else if (entry.splitChild() == 0 || standing.children().contains(entry.splitChild())) {
-            outflow.sealThrough(standing.openMinute() - 1, 0, entry.tag());
-        } else {
-            outflow.sealThrough(standing.openMinute() - 1, entry.splitChild(), entry.tag());
-            split = splitOff(entry.splitChild());
         }
-        outflow.follow(standing.rules());
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
             verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch) : new Verdicts(batch.count()));
@@ -202,17 +194,14 @@ public final class Ledger implements AutoCloseable {
 
     /** The child takes the upper half's listeners. Rows name no listener, so those that wait for a later minute stay. */
     private Split splitOff(int child) {
-        List<HashRange> halves = standing.range().split(2);
-        Standing upper = standing.with(halves.getLast(), List.of());
+        Standing upper = standing.with(standing.range().split(2).getLast(), List.of());
         Outflow empty = new Outflow(genesis, outflow.end().child(child));
         ByteWriter handover = new ByteWriter();
         upper.writeTo(handover);
         empty.writeTo(handover);
         // A try names its shard, so none that was sent to this one can reach the child.
         Image image = new Image(upper, empty, new Fence(), days);
-        standing = standing.with(
-                halves.getFirst(),
-                Stream.concat(standing.children().stream(), Stream.of(child)).toList());
+        standing = standing.withoutChild(child);
         days.narrowTo(standing.range());
         return new Split(child, image, handover.toByteArray());
     }

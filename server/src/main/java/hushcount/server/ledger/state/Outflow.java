@@ -16,12 +16,14 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Sums counted keys, holds those of future minutes back, and cuts the rest into the shard's chain of chunks. */
-final class Outflow {
+public final class Outflow implements RowSink {
     /** Longer gaps sum more events into each row; short ones before the seal leave it little to carry. */
     private static final int CUT_MILLIS = 2_000;
 
     private static final int CLOSING_CUT_MILLIS = 500;
     private static final int MOST_FUTURE_BYTES = 16 << 20;
+    /** For its length, its sum, its hash and its place. */
+    private static final int ROW_OVERHEAD_BYTES = 16;
 
     private final Genesis genesis;
     private final TreeMap<Integer, RowSums> future = new TreeMap<>();
@@ -31,25 +33,47 @@ final class Outflow {
     private long futureBytes;
     private List<DayRules> rules = List.of();
 
-    Outflow(Genesis genesis, Cursor start) {
+    public Outflow(Genesis genesis, Cursor start) {
         this.genesis = genesis;
         this.end = start;
     }
 
-    Cursor end() {
+    public Cursor end() {
         return end;
     }
 
-    /** The rules must be those of every day that has rows here, whenever a chunk may be cut. */
-    void follow(List<DayRules> known) {
-        rules = known;
+    /**
+     * Follows an entry's step in time, which may cut a chunk or seal minutes.
+     *
+     * @param child the shard that the last seal splits off, or 0
+     */
+    public void advance(Standing before, Standing after, int child, OptionalLong tag) {
+        // A seal may end a day, whose rules the later standing lacks.
+        rules = before.rules();
+        if (after.openMinute() == before.openMinute()) {
+            passTime(before.timeMillis(), after.timeMillis());
+        } else {
+            sealThrough(after.openMinute() - 1, child, tag);
+        }
+        rules = after.rules();
+    }
+
+    /** The bytes that are left for rows of later minutes. */
+    public long roomAhead() {
+        return MOST_FUTURE_BYTES - futureBytes;
+    }
+
+    /** The most of that room which a row can take. */
+    public static int mostBytesOfRow(int keyLength) {
+        return keyLength + ROW_OVERHEAD_BYTES;
     }
 
     boolean hasRoomFor(int minute) {
         return minute == end.openMinute() || futureBytes < MOST_FUTURE_BYTES;
     }
 
-    void add(int minute, long keyHash, byte[] key, int offset, int length) {
+    @Override
+    public void add(int minute, long keyHash, byte[] key, int offset, int length) {
         if (minute != end.openMinute()) {
             RowSums sums = future.computeIfAbsent(minute, _ -> new RowSums());
             futureBytes -= sums.bytes();
@@ -63,17 +87,14 @@ final class Outflow {
         }
     }
 
-    /** Adds the listed ones of some keys. */
-    void addAll(int minute, long[] hashes, byte[] keys, int[] offsets, int[] lengths, int[] listed, int count) {
+    @Override
+    public void addAll(int minute, long[] hashes, byte[] keys, int[] offsets, int[] lengths, int[] listed, int count) {
         open.prefetch(hashes, listed, count);
-        for (int at = 0; at < count; at++) {
-            int key = listed[at];
-            add(minute, hashes[key], keys, offsets[key], lengths[key]);
-        }
+        RowSink.super.addAll(minute, hashes, keys, offsets, lengths, listed, count);
     }
 
     /** Cuts a chunk if the time has passed one of the minute's fixed points. */
-    void passTime(long fromMillis, long toMillis) {
+    private void passTime(long fromMillis, long toMillis) {
         int gap = Math.floorMod(toMillis, Minutes.MILLIS) >= Minutes.MILLIS - CUT_MILLIS
                 ? CLOSING_CUT_MILLIS
                 : CUT_MILLIS;
@@ -83,7 +104,7 @@ final class Outflow {
     }
 
     /** One seal covers a whole run of minutes without rows. The last seal names the child, if that is not 0. */
-    void sealThrough(int minute, int child, OptionalLong tag) {
+    private void sealThrough(int minute, int child, OptionalLong tag) {
         while (end.sealedMinute() < minute) {
             int through = future.isEmpty() ? minute : Math.min(minute, future.firstKey() - 1);
             seal(through, through == minute ? child : 0, tag);
@@ -93,20 +114,20 @@ final class Outflow {
     }
 
     /** The chunks cut since the last call. */
-    List<Chunk> drain() {
+    public List<Chunk> drain() {
         List<Chunk> chunks = List.copyOf(cut);
         cut.clear();
         return chunks;
     }
 
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         end.writeTo(out);
         open.writeTo(out);
         out.writeVarint(future.size());
         future.forEach((minute, sums) -> sums.writeTo(out.writeInt(minute)));
     }
 
-    static Outflow readFrom(ByteReader in, Genesis genesis) {
+    public static Outflow readFrom(ByteReader in, Genesis genesis) {
         Outflow outflow = new Outflow(genesis, Cursor.readFrom(in));
         outflow.open = RowSums.readFrom(in);
         for (int left = in.readCount(); left > 0; left--) {

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.formats.Minutes;
+import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
@@ -25,6 +26,11 @@ public record Standing(
         long horizonMillis,
         List<DayRules> rules,
         List<Integer> children) {
+    /** Of a shard that begins empty. */
+    public static Standing first(Origin origin, Origin.Shard shard) {
+        return new Standing(shard.range(), origin.firstMinute(), 0, origin.notBeforeMillis(), List.of(), List.of());
+    }
+
     public Optional<DayRules> rulesOf(int day) {
         return rules.stream().filter(known -> known.day() == day).findFirst();
     }
@@ -55,10 +61,10 @@ public record Standing(
 
     /** Whether the entry takes the horizon into a later day, so that the earlier ones' listeners must go. */
     public boolean forgetsDayAt(Entry entry) {
-        return forgetsDayBy(after(entry));
+        return forgetsDayBy(after(entry.rules(), entry.timeMillis()));
     }
 
-    boolean forgetsDayBy(Standing later) {
+    public boolean forgetsDayBy(Standing later) {
         return horizonMillis > 0 && later.firstKeptDay() > firstKeptDay();
     }
 
@@ -67,23 +73,23 @@ public record Standing(
     }
 
     /** A shard that was made ahead of its first minute judges nothing until the clock gets there. */
-    boolean hasBegun() {
+    public boolean hasBegun() {
         return timeMillis >= Minutes.startMillis(openMinute);
     }
 
     /** The minute that an event of that time counts in, if it counts. */
-    int minuteFor(long eventMillis) {
+    public int minuteFor(long eventMillis) {
         return Math.max(openMinute, Minutes.of(eventMillis));
     }
 
     /** Takes in an entry's rules and time. The time never goes back, nor the horizon into a day that is forgotten. */
-    Standing after(Entry entry) {
-        long time = Math.max(timeMillis, entry.timeMillis());
+    public Standing after(List<DayRules> news, long loggedMillis) {
+        long time = Math.max(timeMillis, loggedMillis);
         int open = Math.max(openMinute, Minutes.of(time));
         List<DayRules> known = new ArrayList<>();
         long horizon = horizonMillis;
         for (DayRules day :
-                Stream.concat(rules.stream(), entry.rules().stream()).toList()) {
+                Stream.concat(rules.stream(), news.stream()).toList()) {
             if (day.day() >= Minutes.day(open) && known.stream().noneMatch(other -> other.day() == day.day())) {
                 known.add(day);
                 if (day.day() == Minutes.day(open)) {
@@ -95,16 +101,23 @@ public record Standing(
         return new Standing(range, open, time, horizon, List.copyOf(known), children);
     }
 
-    Standing forgettingBefore(int day) {
+    public Standing forgettingBefore(int day) {
         long horizon = Math.max(horizonMillis, Minutes.startMillis(Minutes.firstOf(day)));
         return new Standing(range, openMinute, timeMillis, horizon, rules, children);
     }
 
-    Standing with(HashRange newRange, List<Integer> newChildren) {
+    /** The parent's, after a child has taken the upper half of its range. */
+    public Standing withoutChild(int child) {
+        return with(
+                range.split(2).getFirst(),
+                Stream.concat(children.stream(), Stream.of(child)).toList());
+    }
+
+    public Standing with(HashRange newRange, List<Integer> newChildren) {
         return new Standing(newRange, openMinute, timeMillis, horizonMillis, rules, newChildren);
     }
 
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.writeLong(range.first()).writeLong(range.last());
         out.writeInt(openMinute).writeLong(timeMillis).writeLong(horizonMillis);
         DayRules.writeAll(rules, out);

@@ -1,0 +1,61 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+
+/** The threads that a node's shards share for judging, and for the reads that judging waits for. */
+final class JudgingThreads implements AutoCloseable {
+    /** A look-up is a few small reads that mostly wait, so more run at once than there are processors. */
+    private static final int LOOK_UP_THREADS = 8;
+
+    private final ExecutorService judges;
+    private final ExecutorService lookUps;
+    private final ExecutorService awaitedOpenings;
+    private final ExecutorService spareOpenings;
+
+    JudgingThreads(Environment env) {
+        // With two, a shard's seal need not wait for another shard's events.
+        int judging = Math.max(2, env.processors());
+        judges = env.pool("ledger-judge", Urgency.VERDICT, judging);
+        lookUps = env.pool("ledger-look-up", Urgency.VERDICT, LOOK_UP_THREADS);
+        awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, judging);
+        spareOpenings = env.pool("ledger-warm", Urgency.BULK, 1);
+    }
+
+    /** For all of one shard's judging. */
+    Executor newJudge() {
+        return new SerialExecutor(evenIfClosed(judges));
+    }
+
+    Executor lookUps() {
+        return evenIfClosed(lookUps);
+    }
+
+    /** @param awaited whether events wait for the slot, which otherwise only keeps a copy warm or tidy */
+    Executor openings(boolean awaited) {
+        return evenIfClosed(awaited ? awaitedOpenings : spareOpenings);
+    }
+
+    /** Tasks that are queued still run. */
+    @Override
+    public void close() {
+        judges.shutdown();
+        lookUps.shutdown();
+        awaitedOpenings.shutdown();
+        spareOpenings.shutdown();
+    }
+
+    /** The last tasks of a closed shard free its slots' memory, so the caller runs them if the pool will not. */
+    private static Executor evenIfClosed(ExecutorService pool) {
+        return task -> {
+            try {
+                pool.execute(task);
+            } catch (RejectedExecutionException closed) {
+                task.run();
+            }
+        };
+    }
+}

@@ -1,0 +1,178 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.RefusalsByTime;
+import hushcount.server.ledger.protocol.Commit;
+import hushcount.server.ledger.protocol.Host;
+import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.protocol.Judging;
+import hushcount.server.ledger.protocol.Limits;
+import hushcount.server.ledger.protocol.Position;
+import hushcount.server.ledger.protocol.Request;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.raft.NotLeaderException;
+import hushcount.server.view.ClockOffset;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
+final class ShardJudge {
+    /** A follower whose open slots are so far behind its log lets them go, since opening them again is cheaper. */
+    private static final long MOST_QUEUED_BYTES = 32 << 20;
+
+    /** What it needs of its machine. */
+    interface Owner {
+        /** Completes with whether the entry was applied. */
+        CompletableFuture<Boolean> propose(byte[] entry);
+
+        int firstKeptDay();
+
+        long slotAllowance();
+
+        /** The state must be loaded again. */
+        void failed(IOException cause);
+    }
+
+    private final Environment env;
+    private final int shard;
+    private final Owner owner;
+    private final JudgingThreads threads;
+    private final Executor judge;
+    private final Judging judging;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile long slotBytes;
+    private volatile long neededBytes;
+
+    ShardJudge(
+            Environment env, Genesis genesis, int shard, Owner owner, JudgingThreads threads, Limits limits, Commit first) {
+        this.env = env;
+        this.shard = shard;
+        this.owner = owner;
+        this.threads = threads;
+        this.judge = threads.newJudge();
+        this.judging = new Judging(genesis.countKey(), new Node(), limits, first);
+    }
+
+    long slotBytes() {
+        return slotBytes;
+    }
+
+    long neededBytes() {
+        return neededBytes;
+    }
+
+    CompletableFuture<List<Verdicts>> submit(Entry entry) {
+        var answer = new CompletableFuture<List<Verdicts>>();
+        var reply = new Request.Reply() {
+            @Override
+            public void committed(List<Verdicts> verdicts, long judgedMillis) {
+                // The clocks were asked only about the entry's own time.
+                if (!ClockOffset.between(judgedMillis, entry.timeMillis()).isTolerated()) {
+                    verdicts.forEach(RefusalsByTime::takeBack);
+                }
+                answer.complete(verdicts);
+            }
+
+            @Override
+            public void failed() {
+                answer.completeExceptionally(new NotLeaderException(shard, Optional.empty()));
+            }
+        };
+        var request = new Request(
+                entry.rules(), entry.timeMillis(), entry.splitChild(), entry.tag().orElseThrow(), entry.batches(), reply);
+        post(() -> judging.submit(request));
+        return answer;
+    }
+
+    /** Calls of this and of {@link #filesChanged} must be in the order of their commits. */
+    void applied(JudgedEntry entry, int bytes, Commit commit) {
+        queuedBytes.addAndGet(bytes);
+        post(() -> {
+            if (queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
+                judging.coolDown();
+            }
+            judging.applied(entry, commit);
+        });
+    }
+
+    void filesChanged(Commit commit) {
+        post(() -> judging.filesChanged(commit));
+    }
+
+    /** For a new allowance or first kept day. */
+    void review() {
+        post(judging::step);
+    }
+
+    void close() {
+        post(judging::close);
+    }
+
+    private void post(Runnable call) {
+        judge.execute(() -> {
+            try {
+                call.run();
+                slotBytes = judging.slotBytes();
+                neededBytes = judging.neededBytes();
+            } catch (RuntimeException | Error e) {
+                // As when memory has run out in the middle of an event. Nothing that was judged since the last entry may be used.
+                fail(new IOException("ledger " + shard + " failed while judging", e));
+            }
+        });
+    }
+
+    private void fail(IOException cause) {
+        owner.failed(cause);
+        judging.close();
+    }
+
+    private final class Node implements Host {
+        @Override
+        public void propose(Position position, byte[] entry) {
+            var _ = owner.propose(entry).whenComplete((applied, failure) -> {
+                if (failure != null || !applied) {
+                    post(() -> judging.lost(position));
+                }
+            });
+        }
+
+        @Override
+        public void start(Task task, Task.Kind kind) {
+            Executor reader = switch (kind) {
+                case LOOK_UP -> threads.lookUps();
+                case AWAITED_OPENING -> threads.openings(true);
+                case SPARE_OPENING -> threads.openings(false);
+            };
+            reader.execute(() -> {
+                task.run();
+                post(task::finish);
+            });
+        }
+
+        @Override
+        public void filesFailed(IOException cause) {
+            fail(cause);
+        }
+
+        @Override
+        public int firstKeptDay() {
+            return owner.firstKeptDay();
+        }
+
+        @Override
+        public long slotAllowance() {
+            return owner.slotAllowance();
+        }
+
+        @Override
+        public long randomLong() {
+            return env.secureRandom().nextLong();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package hushcount.server.ledger.protocol;
+
+import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
+
+import hushcount.formats.Minutes;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
+import hushcount.server.ledger.slot.SlotJudge;
+import hushcount.server.ledger.state.BlockKeys;
+import hushcount.server.ledger.state.BlockRows;
+import hushcount.server.ledger.state.CompiledDayRules;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Standing;
+import hushcount.wire.EventBatch;
+import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a batch's events their verdicts, one by one, and writes their effects and rows into the epoch's draft. */
+final class BatchJudge {
+    /** A day that events can count in. */
+    private record Book(DayRules rules, CompiledDayRules keys, SlotJudge judge, int effectSize) {}
+
+    /** A day whose ids are remembered, and the slot that each event of the block has in it. */
+    private static final class Kept {
+        final DaySlots slots;
+        final Slot[] slotOfEvent = new Slot[CAPACITY];
+
+        Kept(DaySlots slots) {
+            this.slots = slots;
+        }
+    }
+
+    private final EventColumns events = new EventColumns(CAPACITY);
+    private final BlockKeys keys;
+    private final BlockRows rows;
+    private final List<Book> books = new ArrayList<>();
+    private final boolean[] mayHaveId = new boolean[CAPACITY];
+    private final byte[] codes = new byte[CAPACITY];
+    private final int[] minutes = new int[CAPACITY];
+    private Kept[] kept = {};
+    /** Takes the rows of the event that is being judged. */
+    private Draft.@Nullable Day part;
+
+    BatchJudge(Genesis.HashKey countKey) {
+        keys = new BlockKeys(countKey, events);
+        rows = new BlockRows(
+                countKey,
+                events,
+                keys,
+                (minute, _, key, offset, length) -> Objects.requireNonNull(part).addRow(minute, key, offset, length));
+    }
+
+    /** Sets the days that the next calls work on. Their slots must cover the range of those calls. */
+    void turnTo(Collection<DaySlots> days) {
+        kept = days.stream().map(Kept::new).toArray(Kept[]::new);
+    }
+
+    /** Notes the events whose ids must be looked up on disk. The batch's events have the numbers from {@code firstEvent} on. */
+    void screen(EventBatch batch, int firstEvent, Pass pass) {
+        for (EventBatch.Cursor cursor = batch.cursor(); cursor.fill(events, pass.range); ) {
+            for (Kept day : kept) {
+                if (pass.hasFiles(day.slots.day)) {
+                    screenBlock(day, firstEvent, pass.suspectsOf(day.slots.day));
+                }
+            }
+        }
+    }
+
+    private void screenBlock(Kept day, int firstEvent, Suspects suspects) {
+        day.slots.find(events, day.slotOfEvent);
+        SlotJudge.screen(day.slotOfEvent, events, mayHaveId);
+        for (int event = 0; event < events.size(); event++) {
+            if (mayHaveId[event]) {
+                suspects.add(
+                        firstEvent + events.indexes[event],
+                        events.listenerHashes[event],
+                        events.listenerTags[event],
+                        events.fingerprints[event]);
+            }
+        }
+    }
+
+    /** Judges the events in a part of the pass's range. Those that the shard cannot judge now are left at {@code retry}. */
+    void judge(EventBatch batch, int firstEvent, Pass pass, HashRange range, Epoch epoch, Verdicts verdicts) {
+        Standing now = epoch.standing();
+        turnBooksTo(now, batch);
+        Book today = bookOf(Minutes.day(now.openMinute()));
+        if (today == null || !now.hasBegun()) {
+            return;
+        }
+        for (EventBatch.Cursor cursor = batch.cursor(); cursor.fill(events, range); ) {
+            keys.copy(cursor.array());
+            prepareBlock(today);
+            for (int event = 0; event < events.size(); event++) {
+                codes[event] = judge(event, firstEvent + events.indexes[event], pass, epoch.draft(), now, today)
+                        .code();
+            }
+            verdicts.setAll(events.indexes, codes, minutes, events.size());
+        }
+    }
+
+    private void turnBooksTo(Standing now, EventBatch batch) {
+        // After a lost epoch, other rules than the ones that were tried may have been logged for a day.
+        books.removeIf(book -> !now.rules().contains(book.rules));
+        for (DayRules rules : now.rules()) {
+            if (bookOf(rules.day()) == null) {
+                int effectSize = EffectLayout.of(rules.calibration()).size();
+                books.add(new Book(rules, new CompiledDayRules(rules), new SlotJudge(rules.calibration()), effectSize));
+            }
+        }
+        books.forEach(book -> book.keys.turnTo(batch));
+    }
+
+    private void prepareBlock(Book today) {
+        boolean hasKeys = today.keys.hasAllFields();
+        if (hasKeys) {
+            keys.make(today.keys);
+        }
+        for (Kept day : kept) {
+            day.slots.find(events, day.slotOfEvent);
+            if (hasKeys && day.slots.day == today.rules.day()) {
+                today.judge.prepare(day.slotOfEvent, events, keys.hashes());
+            } else {
+                // The answers could be stale by the event's turn, but asking now brings the filters' lines into the cache.
+                SlotJudge.screen(day.slotOfEvent, events, mayHaveId);
+            }
+        }
+    }
+
+    private Verdict judge(int event, int numberInPass, Pass pass, Draft draft, Standing now, Book today) {
+        long millis = events.timesMillis[event];
+        int minute = now.minuteFor(millis);
+        Slot slot = null;
+        boolean wasTallied = false;
+        for (Kept day : kept) {
+            int mark = markIn(day, event, numberInPass, pass, draft);
+            if (IdIndex.isCounted(mark)) {
+                minutes[event] = Minutes.firstOf(day.slots.day) + Effects.minuteOf(mark);
+                return Verdict.DUPLICATE;
+            }
+            if (day.slots.day == Minutes.day(minute)) {
+                slot = day.slotOfEvent[event];
+                wasTallied = mark != Effects.NO_MARK;
+            }
+        }
+        minutes[event] = minute;
+        if (millis < now.horizonMillis()) {
+            return Verdict.LATE;
+        }
+        if (millis > now.timeMillis() + today.rules.earlinessMillis()) {
+            return Verdict.EARLY;
+        }
+        Book book = bookOf(Minutes.day(minute));
+        if (slot == null || book == null || !book.keys.hasAllFields()) {
+            return Verdict.RETRY;
+        }
+        if (book.rules.day() != today.rules.day()) {
+            keys.makeAnew(book.keys, event);
+        }
+        return charge(event, slot, book, minute, wasTallied, draft);
+    }
+
+    private int markIn(Kept day, int event, int numberInPass, Pass pass, Draft draft) {
+        long hash = events.listenerHashes[event];
+        long id = events.fingerprints[event];
+        if (!day.slotOfEvent[event].mayHaveId(hash, id)) {
+            return Effects.NO_MARK;
+        }
+        int tag = events.listenerTags[event];
+        return IdIndex.better(
+                pass.markOf(day.slots.day, numberInPass, hash, tag, id), draft.markOf(day.slots.day, hash, tag, id));
+    }
+
+    private Verdict charge(int event, Slot slot, Book book, int minute, boolean wasTallied, Draft draft) {
+        Draft.Day into = draft.partFor(minute, book.effectSize);
+        int minuteOfDay = Minutes.ofDay(minute);
+        part = into;
+        rows.turnTo(event);
+        Verdict verdict = book.judge.judge(
+                slot,
+                events,
+                event,
+                keys.hashes(),
+                minuteOfDay,
+                Minutes.of(events.timesMillis[event]) - (minute - minuteOfDay),
+                keys.isPreferred(event, book.keys),
+                wasTallied,
+                draft.hasRoomFor(minute),
+                rows,
+                into.effects);
+        rows.addAlone(book.keys, minute, event, verdict == Verdict.COUNTED ? book.judge.countedKeys() : 0);
+        return verdict;
+    }
+
+    private @Nullable Book bookOf(int day) {
+        for (int at = 0; at < books.size(); at++) {
+            if (books.get(at).rules.day() == day) {
+                return books.get(at);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,162 @@
+package hushcount.server.ledger.protocol;
+
+import hushcount.privacy.Calibration;
+import hushcount.server.ledger.files.SlotInfo;
+import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One day's slots that are in memory or on their way there. They do not overlap, and may leave gaps. */
+final class DaySlots {
+    private static final int BUCKET_BITS = 10;
+
+    /** A range of listeners and its slot. */
+    static final class Held {
+        final SlotInfo info;
+        /** Null until its first opening has finished. */
+        @Nullable
+        Slot slot;
+        /** Whether a task is opening it, or opening what will take its place. */
+        boolean opening;
+        /** Whether that task has the urgency of verdicts. */
+        boolean awaited;
+        /** The opening thread reads this, to skip work that nobody wants any more. */
+        volatile boolean isGone;
+
+        Held(SlotInfo info, @Nullable Slot slot) {
+            this.info = info;
+            this.slot = slot;
+        }
+
+        HashRange range() {
+            return info.range();
+        }
+
+        /** While a newer version is being opened, both are in memory. */
+        long bytes() {
+            return slot == null ? info.bytesWhenOpen() : slot.bytes() * (opening ? 2 : 1);
+        }
+    }
+
+    final int day;
+    /** Set once a leader may count events in this day, which the files know only after the first is committed. */
+    @Nullable
+    Calibration calibration;
+
+    /** By the first hash. */
+    private final TreeMap<Long, Held> held = new TreeMap<>(Long::compareUnsigned);
+
+    // The open slots in order. A hash's bucket gives the first that can hold it, so finding a slot needs no search.
+    private Slot[] open = {};
+    private long firstHash;
+    private long[] lasts = {};
+    private final int[] firstInBucket = new int[1 << BUCKET_BITS];
+    private int bucketShift;
+
+    DaySlots(int day) {
+        this.day = day;
+    }
+
+    Collection<Held> all() {
+        return held.values();
+    }
+
+    @Nullable
+    Held at(long hash) {
+        Map.Entry<Long, Held> below = held.floorEntry(hash);
+        return below != null && below.getValue().range().contains(hash) ? below.getValue() : null;
+    }
+
+    void put(Held one) {
+        held.put(one.range().first(), one);
+        index();
+    }
+
+    /** Frees its memory. */
+    void remove(Held one) {
+        one.isGone = true;
+        held.remove(one.range().first());
+        index();
+        if (one.slot != null) {
+            one.slot.close();
+        }
+    }
+
+    void clear() {
+        List.copyOf(all()).forEach(this::remove);
+    }
+
+    /** Whether every listener in the range has an open slot. */
+    boolean covers(HashRange range) {
+        for (Held one = at(range.first()); one != null && one.slot != null; one = at(one.range().last() + 1)) {
+            if (one.range().contains(range.last())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Gives each event its slot. The events must lie in a range that this day {@link #covers}. */
+    void find(EventColumns events, Slot[] slotOfEvent) {
+        for (int event = 0; event < events.size(); event++) {
+            slotOfEvent[event] = open[numberOf(events.listenerHashes[event])];
+        }
+    }
+
+    /** Takes effects to the slots that are open. They are sorted out first, or each slot would have to read them all. */
+    void replay(Effects effects) {
+        if (open.length == 0) {
+            return;
+        }
+        ByteWriter[] bySlot = new ByteWriter[open.length];
+        Arrays.setAll(bySlot, _ -> new ByteWriter(effects.count() * effects.size() / open.length));
+        for (int effect = 0; effect < effects.count(); effect++) {
+            int number = numberOf(effects.listenerHash(effect));
+            bySlot[number].writeRaw(effects.bytes(), effects.offset() + effect * effects.size(), effects.size());
+        }
+        for (int number = 0; number < open.length; number++) {
+            ByteWriter own = bySlot[number];
+            open[number].replay(new Effects(own.array(), 0, own.size() / effects.size(), effects.size()));
+        }
+    }
+
+    /** That of the open slot which holds the hash. For a hash in a gap it is some other slot's, which skips such effects. */
+    private int numberOf(long hash) {
+        int number = firstInBucket[(int) ((hash - firstHash) >>> bucketShift) & (firstInBucket.length - 1)];
+        while (number < open.length - 1 && Long.compareUnsigned(hash, lasts[number]) > 0) {
+            number++;
+        }
+        return number;
+    }
+
+    private void index() {
+        List<Slot> slots = new ArrayList<>();
+        for (Held one : all()) {
+            if (one.slot != null) {
+                slots.add(one.slot);
+            }
+        }
+        open = slots.toArray(Slot[]::new);
+        lasts = slots.stream().mapToLong(slot -> slot.range().last()).toArray();
+        if (open.length > 0) {
+            Arrays.fill(firstInBucket, 0);
+            firstHash = open[0].range().first();
+            long span = lasts[open.length - 1] - firstHash;
+            bucketShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - BUCKET_BITS);
+            for (int number = 0, bucket = 0; number < open.length; number++) {
+                for (; bucket <= (lasts[number] - firstHash) >>> bucketShift; bucket++) {
+                    firstInBucket[bucket] = number;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package hushcount.server.ledger.protocol;
+
+import java.io.IOException;
+
+/** What {@link Judging} needs of its node. It calls these on the judging thread, and none may block or call back at once. */
+public interface Host {
+    /** Work that waits for a disk. */
+    interface Task {
+        enum Kind {
+            LOOK_UP,
+            /** Of a slot that events wait for. */
+            AWAITED_OPENING,
+            /** Of a slot that keeps a follower warm, or replaces one that is open. */
+            SPARE_OPENING
+        }
+
+        /** Runs on another thread. It throws nothing, but keeps its failure for {@link #finish}. */
+        void run();
+
+        /** Runs on the judging thread afterwards, also if judging was closed meanwhile. */
+        void finish();
+    }
+
+    /** Proposes an entry to the log. Unless it is then known to be applied, {@link Judging#lost} must follow. */
+    void propose(Position position, byte[] entry);
+
+    void start(Task task, Task.Kind kind);
+
+    /** The copy's files cannot be read, so it must be restored or refilled. This alone may close the judging at once. */
+    void filesFailed(IOException cause);
+
+    /** This copy's earlier days are erased, or are about to be. It never falls. */
+    int firstKeptDay();
+
+    /** The bytes that open slots may take. A leader exceeds this only as far as it must to open one listener's slots. */
+    long slotAllowance();
+
+    /** Secret from producers. */
+    long randomLong();
+}

@@ -1,0 +1,79 @@
+package hushcount.server.ledger.protocol;
+
+import hushcount.server.ledger.slot.Effects;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An entry of a shard's log: what a leader's judging has changed. Its parts take effect in the order below.
+ *
+ * <pre>
+ * entry: version (1 byte), position, advance, stamp count (varint), stamps, day count (varint), days, effects
+ * stamp: producer (8), try number (8)
+ * day:   number, effect count, effect size (varints), rows (length, bytes)
+ * </pre>
+ *
+ * Only the effects name listeners. They come last, day after day, so that a log can treat them apart from the rest.
+ *
+ * @param stamps the try numbers of the batches that were put to the fence, in their order
+ */
+public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps, List<DayPart> days) {
+    /** Versions 1 and 2 are {@link hushcount.server.ledger.state.Entry}'s, which hold events that are yet to be judged. */
+    private static final int VERSION = 3;
+
+    private static final int USUAL_HEAD_BYTES = 64;
+
+    /** What the entry's events add to one day. */
+    public record DayPart(int day, Rows rows, Effects effects) {
+        int bytes() {
+            return rows.length() + effects.count() * effects.size();
+        }
+    }
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter(USUAL_HEAD_BYTES
+                + stamps.size() * 2 * Long.BYTES
+                + days.stream().mapToInt(DayPart::bytes).sum());
+        position.writeTo(out.writeByte(VERSION));
+        advance.writeTo(out);
+        out.writeVarint(stamps.size());
+        stamps.forEach(stamp -> out.writeLong(stamp.producer()).writeLong(stamp.number()));
+        out.writeVarint(days.size());
+        for (DayPart part : days) {
+            out.writeVarint(part.day).writeVarint(part.effects.count()).writeVarint(part.effects.size());
+            out.writeBytes(part.rows.bytes(), part.rows.offset(), part.rows.length());
+        }
+        for (DayPart part : days) {
+            out.writeRaw(part.effects.bytes(), part.effects.offset(), part.effects.count() * part.effects.size());
+        }
+        return out.toByteArray();
+    }
+
+    /** The rows and effects are views of the array. */
+    public static JudgedEntry decode(byte[] bytes) {
+        record DayHead(int day, int effectCount, int effectSize, Rows rows) {}
+
+        ByteReader in = new ByteReader(bytes);
+        in.expectVersion(VERSION, "a ledger entry");
+        Position position = Position.readFrom(in);
+        Advance advance = Advance.readFrom(in);
+        List<Stamp> stamps = Stream.generate(() -> new Stamp(in.readLong(), in.readLong()))
+                .limit(in.readCount())
+                .toList();
+        List<DayHead> heads = Stream.generate(
+                        () -> new DayHead(in.readVarint(), in.readVarint(), in.readVarint(), Rows.readFrom(in)))
+                .limit(in.readCount())
+                .toList();
+        List<DayPart> days = new ArrayList<>();
+        for (DayHead head : heads) {
+            int offset = in.skip(Math.multiplyExact(head.effectCount, head.effectSize));
+            days.add(new DayPart(head.day, head.rows, new Effects(bytes, offset, head.effectCount, head.effectSize)));
+        }
+        in.expectEnd();
+        return new JudgedEntry(position, advance, stamps, days);
+    }
+}

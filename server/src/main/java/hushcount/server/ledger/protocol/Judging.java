@@ -1,0 +1,283 @@
+package hushcount.server.ledger.protocol;
+
+import hushcount.formats.Minutes;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Standing;
+import hushcount.wire.HashRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The side of a copy that holds slots in memory and, as the leader, judges. One thread makes all calls. It is never told
+ * whether its replica leads: it tries when it gets a request, and the log tells it how that went.
+ *
+ * <pre>
+ * FOLLOWING  open slots replay what is committed
+ *     a request comes                       -> OPENING, and proposes the first entry of a new epoch
+ * OPENING    the same; requests wait
+ *     that entry is applied                 -> JUDGING
+ *     it is lost, or a later epoch opens    -> FOLLOWING; the requests fail
+ * JUDGING    open slots run ahead of the log
+ *     an entry is lost, or an epoch opens   -> FOLLOWING; the requests fail, and unless all that was judged is
+ *                                              committed, the slots are dropped
+ * any state
+ *     close                                 -> CLOSED
+ * </pre>
+ */
+public final class Judging {
+    private final Host host;
+    private final Limits limits;
+    private final Recent recent;
+    private final OpenSlots slots;
+    private final BatchJudge judge;
+    private final Deque<Request> waiting = new ArrayDeque<>();
+    /** Seals and other requests without events. They need no slot, so they pass those that wait for a disk. */
+    private final Deque<Request> urgent = new ArrayDeque<>();
+
+    /** The newest opening that this copy has proposed. It may still be applied, so the next must be later. */
+    private Position lastOpening = Position.START;
+
+    private long tagOfEpoch;
+    private boolean isOpening;
+    private @Nullable Epoch epoch;
+    private @Nullable Round round;
+    private boolean closed;
+    /** The host's, read once for each step, so that a day's slots go only if the log is told that its events are late. */
+    private int firstKeptDay;
+
+    public Judging(Genesis.HashKey countKey, Host host, Limits limits, Commit first) {
+        this.host = host;
+        this.limits = limits;
+        this.recent = new Recent(first);
+        this.slots = new OpenSlots(host, recent, this::step);
+        this.judge = new BatchJudge(countKey);
+    }
+
+    /** The memory of the slots that are open or being opened. */
+    public long slotBytes() {
+        return slots.bytes();
+    }
+
+    /** About the memory that all of the shard's slots would take. */
+    public long neededBytes() {
+        return closed ? 0 : slots.neededBytes();
+    }
+
+    public void submit(Request request) {
+        if (closed) {
+            request.reply().failed();
+            return;
+        }
+        (request.batches().isEmpty() ? urgent : waiting).add(request);
+        step();
+    }
+
+    /** An entry was applied, and led to that commit. Calls come in the order of the log. */
+    public void applied(JudgedEntry entry, Commit commit) {
+        if (closed) {
+            commit.release();
+            return;
+        }
+        Position position = commit.position;
+        if (position.epoch() > lastOpening.epoch()) {
+            giveUp();
+        }
+        if (epoch == null) {
+            for (JudgedEntry.DayPart part : entry.days()) {
+                slots.replay(part.day(), part.effects());
+                recent.add(position, part.day(), part.effects(), new IdIndex(), 0);
+            }
+        }
+        recent.committed(commit);
+        if (epoch != null) {
+            epoch.committed(position);
+        } else if (isOpening && position.equals(lastOpening)) {
+            isOpening = false;
+            epoch = new Epoch(host, limits, recent, commit);
+        }
+        step();
+    }
+
+    /** The files have changed, as by a checkpoint, and still hold what the last commit held. */
+    public void filesChanged(Commit commit) {
+        if (closed) {
+            commit.release();
+            return;
+        }
+        recent.committed(commit);
+        step();
+    }
+
+    /** Lets a follower's slots go, so that they need not replay what comes next. They are opened again if there is room. */
+    public void coolDown() {
+        if (epoch == null) {
+            slots.drop();
+        }
+    }
+
+    /** A proposal was refused or not applied, or its fate is not known. */
+    public void lost(Position position) {
+        if (position.epoch() == lastOpening.epoch() && position.isAfter(recent.newest().position)) {
+            giveUp();
+            step();
+        }
+    }
+
+    /** Does whatever can be done now. Call it when the host's allowance or first kept day has changed. */
+    public void step() {
+        if (closed) {
+            return;
+        }
+        firstKeptDay = host.firstKeptDay();
+        if (epoch != null) {
+            lead(epoch);
+        } else {
+            followDays(recent.newest().standing);
+            slots.tend();
+            if (!isOpening && !(waiting.isEmpty() && urgent.isEmpty())) {
+                openEpoch();
+            }
+        }
+        recent.trim();
+    }
+
+    /** Fails all requests and frees the slots. Tasks that are under way must still be finished. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            giveUp();
+            slots.drop();
+            recent.newest().release();
+        }
+    }
+
+    private void openEpoch() {
+        Position committed = recent.newest().position;
+        lastOpening = (committed.isAfter(lastOpening) ? committed : lastOpening).nextEpoch((int) host.randomLong());
+        tagOfEpoch = host.randomLong();
+        isOpening = true;
+        host.propose(lastOpening, new JudgedEntry(lastOpening, Advance.none(0), List.of(), List.of()).encode());
+    }
+
+    private void giveUp() {
+        if (epoch != null) {
+            epoch.fail();
+            if (epoch.last().isAfter(recent.newest().position)) {
+                slots.drop();
+                recent.dropUncommitted();
+            }
+        }
+        if (round != null) {
+            round.fail();
+        }
+        for (Deque<Request> requests : List.of(urgent, waiting)) {
+            requests.forEach(request -> request.reply().failed());
+            requests.clear();
+        }
+        isOpening = false;
+        epoch = null;
+        round = null;
+    }
+
+    private void lead(Epoch own) {
+        for (Request request; (request = urgent.poll()) != null; ) {
+            own.advance(advanceOf(request));
+            own.answerWhenCommitted(request.reply(), List.of());
+            own.flush();
+        }
+        while (round != null || beginRound(own)) {
+            if (round == null || !goOn(round, own)) {
+                return;
+            }
+            round.answerWhenCommitted(own);
+            round = null;
+            own.flush();
+        }
+    }
+
+    private boolean beginRound(Epoch own) {
+        followDays(own.standing());
+        slots.tend();
+        if (waiting.isEmpty() || own.isBackedUp()) {
+            return false;
+        }
+        Round next = new Round();
+        round = next;
+        while (!waiting.isEmpty()) {
+            own.advance(advanceOf(waiting.getFirst()));
+            next.add(waiting.removeFirst(), own);
+        }
+        return true;
+    }
+
+    /** Takes the round as far as it can go without waiting for a disk, and returns whether it is over. */
+    private boolean goOn(Round current, Epoch own) {
+        while (true) {
+            if (firstKeptDay > own.standing().firstKeptDay()) {
+                own.advance(Advance.none(firstKeptDay));
+            }
+            followDays(own.standing());
+            Optional<HashRange> rest = current.rest(own.standing().range());
+            if (rest.isEmpty()) {
+                current.abandonPass();
+                return true;
+            }
+            if (!goOnWithPass(current, rest.get(), own)) {
+                return false;
+            }
+        }
+    }
+
+    /** Returns false if it must wait for a disk. */
+    private boolean goOnWithPass(Round current, HashRange rest, Epoch own) {
+        Pass pass = current.pass;
+        if (pass == null) {
+            // Planned anew each time, since a seal may have brought a new day, or a split.
+            HashRange range = slots.prepare(rest);
+            if (!slots.covers(range)) {
+                return false;
+            }
+            pass = new Pass(host, limits, recent, range);
+            judge.turnTo(slots.days());
+            current.screen(pass, judge);
+            pass.lookUp(this::step);
+            return pass.isReady();
+        }
+        if (!pass.isReady()) {
+            return false;
+        }
+        if (slots.covers(pass.range)) {
+            judge.turnTo(slots.days());
+            current.judge(pass, judge, own);
+            // The next pass may open a slot again, which then needs these effects.
+            if (current.rest(own.standing().range()).isPresent()) {
+                own.flush();
+            }
+        } else {
+            current.abandonPass();
+        }
+        return true;
+    }
+
+    /** One tag must never seal a minute in two histories, not even by a request that was on its way while the epoch changed. */
+    private Advance advanceOf(Request request) {
+        long tag = request.tag() ^ tagOfEpoch;
+        return new Advance(request.rules(), request.timeMillis(), request.splitChild(), tag, firstKeptDay);
+    }
+
+    /** Today has slots, and so has tomorrow once an early event could count in it. */
+    private void followDays(Standing standing) {
+        slots.follow(Math.max(standing.firstKeptDay(), firstKeptDay), standing.openMinute());
+        Optional<DayRules> today = standing.rulesOf(Minutes.day(standing.openMinute()));
+        if (epoch != null && today.isPresent()) {
+            int lastDay = Minutes.day(Minutes.of(standing.timeMillis() + today.get().earlinessMillis()));
+            standing.rules().stream()
+                    .filter(rules -> rules.day() <= Math.max(lastDay, today.get().day()))
+                    .forEach(rules -> slots.expect(rules.day(), rules.calibration()));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package hushcount.server.ledger.protocol;
+
+/**
+ * Sizes that bound a leader's work. None of them changes a verdict, so copies may differ in them.
+ *
+ * @param entryBytes an entry is proposed once it has reached this size, so it can be larger by one event
+ * @param proposedBytes no further entry is proposed while so much waits to be committed
+ * @param idsInLookUp the ids that one thread looks up on disk; a pass with more uses several threads
+ */
+public record Limits(int entryBytes, int proposedBytes, int idsInLookUp) {
+    /** A replica takes entries of up to 4 MiB, and refuses them once 16 MiB wait. */
+    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 64);
+}

@@ -1,0 +1,304 @@
+package hushcount.server.ledger.protocol;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.server.ledger.files.SlotInfo;
+import hushcount.server.ledger.protocol.DaySlots.Held;
+import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of a shard's slots are in memory, and opens them. Every open slot holds all that this copy has judged or
+ * applied so far. One operation serves a start, a takeover, a follower that stays warm, a newer checkpoint and a lack of
+ * memory: another thread opens the slot as of a commit, and this thread replays the {@link Recent} effects that the commit lacks.
+ */
+final class OpenSlots {
+    /** Of the slot of a day that has no files yet. */
+    private static final long NO_GENERATION = -1;
+    /** When slots take turns, this part of the allowance is emptied at a time. The others stay open. */
+    private static final int TURNS_IN_ALLOWANCE = 8;
+
+    private record Placed(DaySlots day, Held held) {}
+
+    private final Host host;
+    private final Recent recent;
+    private final Runnable whenOpened;
+    private final TreeMap<Integer, DaySlots> days = new TreeMap<>();
+    private int firstKeptDay;
+    private int openDay;
+    /** An allowance that has proved too small. Sizes are estimates, so without it a slot could be opened and closed for ever. */
+    private long tooLittle;
+
+    OpenSlots(Host host, Recent recent, Runnable whenOpened) {
+        this.host = host;
+        this.recent = recent;
+        this.whenOpened = whenOpened;
+    }
+
+    /** The days in which an id may have been counted, or may be counted next, in order. */
+    Collection<DaySlots> days() {
+        return days.values();
+    }
+
+    long bytes() {
+        return placed().stream().mapToLong(one -> one.held.bytes()).sum();
+    }
+
+    /** About the memory that all slots would take. */
+    long neededBytes() {
+        long bytes = bytes();
+        for (DaySlots day : days()) {
+            for (SlotInfo info : slotsOf(day)) {
+                bytes += day.at(info.range().first()) == null ? info.bytesWhenOpen() : 0;
+            }
+        }
+        return bytes;
+    }
+
+    /** Takes in the days of the newest commit, and lets go of what the shard's time has made needless. */
+    void follow(int keptFromDay, int openMinute) {
+        firstKeptDay = Math.max(firstKeptDay, keptFromDay);
+        recent.newest().reading.days().forEach(day -> days.computeIfAbsent(day, DaySlots::new));
+        days.headMap(firstKeptDay).values().forEach(DaySlots::clear);
+        days.headMap(firstKeptDay).clear();
+        if (Minutes.day(openMinute) > openDay) {
+            openDay = Minutes.day(openMinute);
+            tooLittle = 0;
+            placed().forEach(one -> shedCapsIfOver(one.day, one.held.slot));
+        }
+    }
+
+    /** A leader may count events in this day from now on. */
+    void expect(int day, Calibration calibration) {
+        if (day >= firstKeptDay) {
+            days.computeIfAbsent(day, DaySlots::new).calibration = calibration;
+        }
+    }
+
+    /** For effects that another copy has judged. */
+    void replay(int day, Effects effects) {
+        DaySlots slots = days.get(day);
+        if (slots != null) {
+            slots.replay(effects);
+        }
+    }
+
+    boolean covers(HashRange range) {
+        return days().stream().allMatch(day -> day.covers(range));
+    }
+
+    /**
+     * Begins to open as much of a range as the allowance holds, from its start, and returns that part. With enough memory it is
+     * the whole range. Otherwise the caller judges the part's events and asks again, so that the slots take turns.
+     */
+    HashRange prepare(HashRange wanted) {
+        long allowance = host.slotAllowance();
+        // An opening that only kept a follower warm may stand behind much other work, so it begins again with more urgency.
+        placed().stream()
+                .filter(one -> one.held.slot == null && !one.held.awaited)
+                .forEach(one -> one.day.remove(one.held));
+        for (long hash = wanted.first(); ; hash++) {
+            long cost = costAt(hash);
+            if (cost > 0 && bytes() + cost > allowance) {
+                if (hash != wanted.first()) {
+                    return new HashRange(wanted.first(), hash - 1);
+                }
+                evict(allowance - Math.max(cost, allowance / TURNS_IN_ALLOWANCE), hash, true);
+            }
+            hash = openAt(hash, wanted.last(), true);
+            if (hash == wanted.last()) {
+                return wanted;
+            }
+        }
+    }
+
+    /** Fits the slots to the allowance and to the newest checkpoints. Only for when no events are waiting for them. */
+    void tend() {
+        HashRange range = recent.newest().standing.range();
+        long allowance = host.slotAllowance();
+        evict(allowance, range.first(), false);
+        if (neededBytes() <= allowance && allowance > tooLittle + tooLittle / TURNS_IN_ALLOWANCE) {
+            for (long last = openAt(range.first(), range.last(), false); last != range.last(); ) {
+                last = openAt(last + 1, range.last(), false);
+            }
+        }
+        if (placed().stream().noneMatch(one -> one.held.opening)) {
+            days().stream().flatMap(this::outdated).findFirst().ifPresent(one -> renew(one, allowance));
+        }
+    }
+
+    /** Frees every slot. Openings that are under way come to nothing. */
+    void drop() {
+        days().forEach(DaySlots::clear);
+        days.clear();
+        openDay = 0;
+        firstKeptDay = 0;
+    }
+
+    private List<Placed> placed() {
+        List<Placed> all = new ArrayList<>();
+        days().forEach(day -> day.all().forEach(held -> all.add(new Placed(day, held))));
+        return all;
+    }
+
+    private List<SlotInfo> slotsOf(DaySlots day) {
+        Commit newest = recent.newest();
+        return newest.reading.days().contains(day.day)
+                ? newest.reading.slots(day.day)
+                : List.of(new SlotInfo(newest.standing.range(), NO_GENERATION, 0));
+    }
+
+    private SlotInfo infoAt(DaySlots day, long hash) {
+        return slotsOf(day).stream()
+                .filter(info -> info.range().contains(hash))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private long costAt(long hash) {
+        return days().stream()
+                .filter(day -> day.at(hash) == null)
+                .mapToLong(day -> infoAt(day, hash).bytesWhenOpen())
+                .sum();
+    }
+
+    /** Has every day's slot of a hash opened, and returns the last hash, up to the limit, that the same slots hold. */
+    private long openAt(long hash, long limit, boolean awaited) {
+        long last = limit;
+        for (DaySlots day : days()) {
+            Held held = day.at(hash);
+            long end = (held != null ? held : open(day, infoAt(day, hash), awaited)).range().last();
+            last = Long.compareUnsigned(end, last) < 0 ? end : last;
+        }
+        return last;
+    }
+
+    private Held open(DaySlots day, SlotInfo info, boolean awaited) {
+        Held held = new Held(info, null);
+        held.awaited = awaited;
+        if (info.generation() == NO_GENERATION) {
+            held.slot = Slot.empty(Objects.requireNonNull(day.calibration), info.range(), 0);
+            catchUp(recent.newest(), day, held.slot);
+        } else {
+            new Opening(day, held, List.of(info)).start();
+        }
+        day.put(held);
+        return held;
+    }
+
+    /**
+     * Turns go through the hashes in a circle, so the slot just behind the present one is needed last, and is closed first.
+     *
+     * @param keepsPresent whether the slots of the present hash stay even if they alone are too large
+     */
+    private void evict(long mostBytes, long presentHash, boolean keepsPresent) {
+        List<Placed> all = placed();
+        all.removeIf(one -> keepsPresent && one.held.range().contains(presentHash));
+        all.sort(Comparator.comparing(one -> one.held.range().last() - presentHash, Long::compareUnsigned));
+        for (long bytes = bytes(); bytes > mostBytes && !all.isEmpty(); ) {
+            tooLittle = host.slotAllowance();
+            Placed last = all.removeLast();
+            bytes -= last.held.bytes();
+            last.day.remove(last.held);
+        }
+    }
+
+    private Stream<Placed> outdated(DaySlots day) {
+        Map<HashRange, Long> generations =
+                slotsOf(day).stream().collect(Collectors.toMap(SlotInfo::range, SlotInfo::generation));
+        return day.all().stream()
+                .filter(held -> !Objects.equals(generations.get(held.range()), held.info.generation()))
+                .map(held -> new Placed(day, held));
+    }
+
+    /** A checkpoint has repacked the slot, sized its filter and maybe halved it. The old one serves until the new are open. */
+    private void renew(Placed old, long allowance) {
+        List<SlotInfo> successors = slotsOf(old.day).stream()
+                .filter(info -> old.held.range().contains(info.range().first()))
+                .toList();
+        boolean fits = bytes() + old.held.bytes() <= allowance;
+        if (fits && !successors.isEmpty() && successors.getFirst().generation() != NO_GENERATION) {
+            new Opening(old.day, old.held, successors).start();
+        } else {
+            old.day.remove(old.held);
+        }
+    }
+
+    private void catchUp(Commit from, DaySlots day, Slot slot) {
+        shedCapsIfOver(day, slot);
+        recent.replayAfter(from, day.day, slot);
+    }
+
+    private void shedCapsIfOver(DaySlots day, @Nullable Slot slot) {
+        if (slot != null && day.day < openDay) {
+            slot.keepOnlyIds();
+        }
+    }
+
+    /** Opens the slots that take the place of one that is held. */
+    private final class Opening implements Host.Task {
+        private final DaySlots day;
+        private final Held replaced;
+        private final List<SlotInfo> wanted;
+        private final Commit from = recent.newest().retain();
+        private final List<Slot> opened = new ArrayList<>();
+        private @Nullable IOException failure;
+
+        Opening(DaySlots day, Held replaced, List<SlotInfo> wanted) {
+            this.day = day;
+            this.replaced = replaced;
+            this.wanted = wanted;
+        }
+
+        void start() {
+            replaced.opening = true;
+            host.start(this, replaced.awaited ? Kind.AWAITED_OPENING : Kind.SPARE_OPENING);
+        }
+
+        @Override
+        public void run() {
+            try {
+                for (int at = 0; at < wanted.size() && !replaced.isGone; at++) {
+                    opened.add(from.reading.open(day.day, wanted.get(at).range()));
+                    opened.getLast().makeSearchable();
+                }
+            } catch (IOException e) {
+                failure = e;
+            } catch (RuntimeException | OutOfMemoryError e) {
+                failure = new IOException("cannot open a slot", e);
+            }
+        }
+
+        @Override
+        public void finish() {
+            boolean isWanted = !replaced.isGone && day.day >= host.firstKeptDay();
+            if (isWanted && failure == null) {
+                day.remove(replaced);
+                for (int at = 0; at < wanted.size(); at++) {
+                    catchUp(from, day, opened.get(at));
+                    day.put(new Held(wanted.get(at), opened.get(at)));
+                }
+            } else {
+                opened.forEach(Slot::close);
+            }
+            from.release();
+            if (isWanted && failure != null) {
+                host.filesFailed(failure);
+            } else {
+                whenOpened.run();
+            }
+        }
+    }
+}

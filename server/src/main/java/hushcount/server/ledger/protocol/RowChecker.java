@@ -1,0 +1,96 @@
+package hushcount.server.ledger.protocol;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.state.Outflow;
+import hushcount.wire.ByteReader;
+import hushcount.wire.SipLanes;
+import java.util.stream.IntStream;
+
+/**
+ * Takes an entry's rows to the outflow, and checks on the way that they are exactly the keys for which its effects charged
+ * listeners. Copies do not judge, so without this a leader's fault could count an event that no cap has paid for.
+ */
+final class RowChecker {
+    private static final int BLOCK = 256;
+    private static final int[] IN_ORDER = IntStream.range(0, BLOCK).toArray();
+
+    private final Genesis.HashKey countKey;
+    private final SipLanes hasher = new SipLanes(BLOCK);
+    private final int[] starts = new int[BLOCK];
+    private final int[] lengths = new int[BLOCK];
+    private final long[] hashes = new long[BLOCK];
+
+    /** The effect that the last row belonged to. */
+    private int effect;
+    /** A bit for each of that effect's keys whose row is yet to come. */
+    private int owedKeys;
+
+    RowChecker(Genesis.HashKey countKey) {
+        this.countKey = countKey;
+    }
+
+    /** @throws MismatchException if they disagree. Some rows may be in the outflow then, so it must not be used again. */
+    void pass(JudgedEntry.DayPart part, EffectLayout layout, Outflow outflow) {
+        Rows rows = part.rows();
+        ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
+        effect = -1;
+        owedKeys = 0;
+        for (int minute = 0; in.hasRemaining(); ) {
+            if (rows.bytes()[in.position()] == Rows.MINUTE_FOLLOWS) {
+                in.skip(1);
+                minute = in.readInt();
+            }
+            if (Minutes.day(minute) != part.day() || minute < outflow.end().openMinute()) {
+                throw new MismatchException("it has rows of a minute that is sealed, or of another day");
+            }
+            int count = readBlock(in);
+            hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
+            matchBlock(part, layout, Minutes.ofDay(minute), count);
+            outflow.addAll(minute, hashes, rows.bytes(), starts, lengths, IN_ORDER, count);
+        }
+        if (turnToOwedKey(part.effects(), layout)) {
+            throw new MismatchException("an event was charged, but has no row");
+        }
+    }
+
+    /** Stops before the next minute. */
+    private int readBlock(ByteReader in) {
+        int count = 0;
+        while (count < BLOCK && in.hasRemaining() && in.array()[in.position()] != Rows.MINUTE_FOLLOWS) {
+            lengths[count] = in.readVarint();
+            starts[count] = in.skip(lengths[count]);
+            count++;
+        }
+        return count;
+    }
+
+    private void matchBlock(JudgedEntry.DayPart part, EffectLayout layout, int minuteOfDay, int count) {
+        Effects effects = part.effects();
+        for (int row = 0; row < count; row++) {
+            int keyIndex = KeyCodec.keyIndex(part.rows().bytes(), starts[row]);
+            if (keyIndex >= Parameters.MAX_KEYS) {
+                continue;
+            }
+            if (!turnToOwedKey(effects, layout)
+                    || Integer.numberOfTrailingZeros(owedKeys) != keyIndex
+                    || Effects.minuteOf(effects.mark(effect)) != minuteOfDay
+                    || !layout.isOfKey(effects, effect, keyIndex, hashes[row])) {
+                throw new MismatchException("a row is not that of the event that was charged");
+            }
+            owedKeys &= owedKeys - 1;
+        }
+    }
+
+    /** Returns false if no effect is left that needs a row. */
+    private boolean turnToOwedKey(Effects effects, EffectLayout layout) {
+        while (owedKeys == 0 && effect + 1 < effects.count()) {
+            owedKeys = layout.countedKeys(effects, ++effect);
+        }
+        return owedKeys != 0;
+    }
+}
