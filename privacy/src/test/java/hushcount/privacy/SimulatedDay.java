@@ -23,7 +23,6 @@ final class SimulatedDay {
     private final long[] countedLooped = new long[MINUTES];
     private final Additions additions = new Additions();
     private final Calibration calibration;
-    private final Landmarks landmarks;
     private final double scale;
     private final Publisher publisher;
     private final long[] raw;
@@ -63,23 +62,14 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare) {
-        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, 0, Hours.between(0, MINUTES));
+        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, Hours.between(0, MINUTES));
     }
 
-    /** As a cluster's first day: it is published from one minute on, and nobody plays before the other. */
+    /** Nobody plays before the minute, as on a cluster's first day. */
     static SimulatedDay beginningAt(
-            int firstMinute, int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
+            int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
         return new SimulatedDay(
-                calibration,
-                meanEvents,
-                listeners,
-                SAMPLE,
-                draw,
-                0,
-                0,
-                0,
-                firstMinute,
-                Hours.between(firstPlayed, MINUTES));
+                calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, Hours.between(firstPlayed, MINUTES));
     }
 
     /** Listeners play only from the first of these minutes until the second. */
@@ -90,7 +80,7 @@ final class SimulatedDay {
 
     static SimulatedDay playedIn(
             Hours hours, Calibration calibration, int meanEvents, double listeners, int draw, double hitShare) {
-        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, 0, hours);
+        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, hours);
     }
 
     /** Nobody plays from this minute on. */
@@ -107,9 +97,7 @@ final class SimulatedDay {
             int bots,
             int loops,
             double hitShare,
-            int firstMinute,
             Hours hours) {
-        landmarks = Landmarks.of(calibration.versions(), firstMinute);
         this.calibration = calibration;
         SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
@@ -155,7 +143,6 @@ final class SimulatedDay {
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
         return new Estimator(
                 calibration,
-                landmarks,
                 0,
                 tallies(List.of(), audiences),
                 (position, minute) -> activity[levels.get(position)][minute]);
@@ -204,7 +191,7 @@ final class SimulatedDay {
     }
 
     Estimate total(int minute) {
-        return estimator.total(minute, Waypoints.of(landmarks, minute, at -> counts[at]), counts[minute]);
+        return estimator.total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 
     record Reading(long raw, Estimate estimate) {}
@@ -225,19 +212,14 @@ final class SimulatedDay {
 
         Reading at(int minute) {
             return new Reading(
-                    raws[minute],
-                    estimator.total(minute, Waypoints.of(landmarks, minute, at -> values[at]), values[minute]));
+                    raws[minute], estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
         }
 
         Reading between(int since, int minute) {
             return new Reading(
                     raws[minute] - raws[since],
                     estimator.change(
-                            since,
-                            minute,
-                            values[since],
-                            Waypoints.of(landmarks, minute, at -> values[at]),
-                            values[minute]));
+                            since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
         }
     }
 
@@ -283,7 +265,6 @@ final class SimulatedDay {
     }
 
     Estimate change(int since, int minute) {
-        return estimator.change(
-                since, minute, counts[since], Waypoints.of(landmarks, minute, at -> counts[at]), counts[minute]);
+        return estimator.change(since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 }
