@@ -1,0 +1,177 @@
+package hushcount.server.ledger.protocol;
+
+import static hushcount.server.ledger.Fixtures.GENESIS;
+
+import hushcount.env.Environment;
+import hushcount.server.ledger.files.Capture;
+import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
+import hushcount.server.view.Origin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy of a shard, with real slots and files. What its threads would do waits in queues, and the simulation chooses what
+ * runs next.
+ */
+final class SimulatedCopy implements AutoCloseable {
+    private static final hushcount.server.ledger.files.Limits TINY_FILES =
+            new hushcount.server.ledger.files.Limits(1 << 10, 1 << 10, 6 << 10, 4);
+    private static final Limits TINY_ENTRIES = new Limits(1 << 10, 2 << 10, 4);
+
+    interface Log {
+        void propose(SimulatedCopy from, Position position, byte[] entry);
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Snapshot(Path directory, byte[] committed, int applied) {}
+
+    /** The calls that wait for the judging thread. */
+    final Deque<Runnable> mailbox = new ArrayDeque<>();
+    /** The reads that wait for a thread. */
+    final List<Runnable> reads = new ArrayList<>();
+
+    Committed committed;
+    Judging judging;
+    /** How many of the log's entries it has passed. */
+    int applied;
+
+    long allowance = Long.MAX_VALUE / 4;
+
+    private final Path directory;
+    private final Origin origin;
+    private final Log log;
+    private final RandomGenerator random;
+    private ShardFiles files;
+    private @Nullable Snapshot snapshot;
+    private int snapshots;
+    private int firstKeptDay;
+
+    SimulatedCopy(Path directory, Origin origin, Log log, RandomGenerator random) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.origin = origin;
+        this.log = log;
+        this.random = random;
+        committed = Committed.empty(GENESIS, origin, origin.shards().getFirst());
+        files = loadFiles();
+        judging = newJudging();
+    }
+
+    /** Returns what the entry led to, if it was applied. */
+    Optional<Committed.Outcome> apply(byte[] bytes) {
+        JudgedEntry entry = JudgedEntry.decode(bytes);
+        Optional<Committed.Outcome> outcome = committed.apply(entry);
+        outcome.ifPresent(led -> {
+            if (led.child() != null) {
+                files.narrowTo(committed.standing().range());
+            }
+            led.effects().forEach(part -> files.append(part.day(), part.calibration(), part.effects()));
+            Commit commit = committed.commit(files.reading());
+            Judging present = judging;
+            mailbox.add(() -> present.applied(entry, commit));
+            keepFrom(committed.standing().firstKeptDay());
+        });
+        return outcome;
+    }
+
+    void keepFrom(int day) {
+        firstKeptDay = Math.max(firstKeptDay, day);
+    }
+
+    void tendFiles() throws IOException {
+        files.eraseBefore(firstKeptDay);
+        var _ = files.work();
+        Commit commit = committed.commit(files.reading());
+        Judging present = judging;
+        mailbox.add(() -> present.filesChanged(commit));
+    }
+
+    void takeSnapshot() throws IOException {
+        Path next = Files.createDirectory(directory.resolve("snapshot-" + ++snapshots));
+        try (Capture capture = files.capture(files.range())) {
+            capture.writeInto(next);
+        }
+        Manifest.seal(next);
+        if (snapshot != null) {
+            Directories.deleteTree(snapshot.directory);
+        }
+        snapshot = new Snapshot(next, committed.encode(), applied);
+    }
+
+    /** It starts again from its last snapshot, and has forgotten all else. Its requests are never answered. */
+    void crash() throws IOException {
+        close();
+        committed = snapshot == null
+                ? Committed.empty(GENESIS, origin, origin.shards().getFirst())
+                : Committed.decode(GENESIS, snapshot.committed);
+        applied = snapshot == null ? 0 : snapshot.applied;
+        files = loadFiles();
+        firstKeptDay = files.firstKeptDay();
+        judging = newJudging();
+    }
+
+    @Override
+    public void close() {
+        judging.close();
+        while (!reads.isEmpty() || !mailbox.isEmpty()) {
+            (reads.isEmpty() ? mailbox.removeFirst() : reads.removeFirst()).run();
+        }
+        files.close();
+    }
+
+    private ShardFiles loadFiles() throws IOException {
+        Path folder = directory.resolve("listeners");
+        return snapshot == null
+                ? ShardFiles.empty(Environment.SYSTEM, folder, committed.standing().range(), TINY_FILES)
+                : ShardFiles.restore(Environment.SYSTEM, folder, Objects.requireNonNull(snapshot).directory, TINY_FILES);
+    }
+
+    private Judging newJudging() {
+        return new Judging(GENESIS.countKey(), new Node(), TINY_ENTRIES, committed.commit(files.reading()));
+    }
+
+    private final class Node implements Host {
+        @Override
+        public void propose(Position position, byte[] entry) {
+            log.propose(SimulatedCopy.this, position, entry);
+        }
+
+        @Override
+        public void start(Task task, Task.Kind kind) {
+            reads.add(() -> {
+                task.run();
+                mailbox.add(task::finish);
+            });
+        }
+
+        @Override
+        public void filesFailed(IOException cause) {
+            throw new AssertionError("no file was damaged", cause);
+        }
+
+        @Override
+        public int firstKeptDay() {
+            return firstKeptDay;
+        }
+
+        @Override
+        public long slotAllowance() {
+            return allowance;
+        }
+
+        @Override
+        public long randomLong() {
+            return random.nextLong();
+        }
+    }
+}
