@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one ledger shard. */
 final class Copy implements FeedServer.Source, Load {
-    final LedgerMachine machine;
+    /** About a second's applying. */
+    private static final long MOST_UNAPPLIED_BYTES = 64 << 20;
+
+    final ShardMachine machine;
     final Replica replica;
     final Proposer proposer;
     final PlacementReconciler reconciler;
@@ -49,15 +52,20 @@ final class Copy implements FeedServer.Source, Load {
     Copy(
             Environment env,
             LedgerShard shard,
-            LedgerMachine machine,
+            ShardMachine machine,
             Replica replica,
             LeaderFitness fitness,
             Runnable wakeLeader) {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
-        this.proposer = new Proposer(env, replica, wakeLeader);
+        this.proposer = new Proposer(env, replica, machine.logOn(replica), wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
+    }
+
+    /** The machine, if it is of the kind that judges as it applies, and so loads, unloads and prepares its splits. */
+    Optional<LedgerMachine> inMemory() {
+        return machine instanceof LedgerMachine whole ? Optional.of(whole) : Optional.empty();
     }
 
     @Override
@@ -93,7 +101,7 @@ final class Copy implements FeedServer.Source, Load {
 
     @Override
     public long putOffBytes() {
-        return machine.putOffBytes();
+        return inMemory().map(LedgerMachine::putOffBytes).orElse(0L);
     }
 
     @Override
@@ -103,12 +111,12 @@ final class Copy implements FeedServer.Source, Load {
 
     @Override
     public void giveUp() {
-        machine.giveUp();
+        inMemory().ifPresent(LedgerMachine::giveUp);
     }
 
     @Override
     public void takeUp() {
-        machine.takeUp();
+        inMemory().ifPresent(LedgerMachine::takeUp);
     }
 
     /**
@@ -171,6 +179,11 @@ final class Copy implements FeedServer.Source, Load {
         return machine.fenceFloor() < orderedFloor();
     }
 
+    /** Whether it has taken on more than it has worked off, so that a takeover here would be slow. */
+    boolean isBehind() {
+        return machine.isBehind() || (machine.keepsStateInFiles() && replica.unappliedBytes() > MOST_UNAPPLIED_BYTES);
+    }
+
     boolean mayJudge(@Nullable View view) {
         return view != null && !view.progress().halted() && mayLog(view);
     }
@@ -191,7 +204,7 @@ final class Copy implements FeedServer.Source, Load {
         Standing standing = machine.standing();
         Role role = status.role();
         boolean decides = (role == Role.FOLLOWER || role == Role.LEADER) && standing != null;
-        ready = machine.putOffBytes() == 0 && (decides || role == Role.STORING || (ready && role == Role.LOADING));
+        ready = putOffBytes() == 0 && (decides || role == Role.STORING || (ready && role == Role.LOADING));
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
@@ -201,7 +214,7 @@ final class Copy implements FeedServer.Source, Load {
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
                 standing == null || view == null ? Seals.NONE : seals(standing, view.progress()),
-                machine.listenerBytes(),
+                machine.neededBytes(),
                 trouble(status, memoryHasRoom));
     }
 
@@ -226,7 +239,7 @@ final class Copy implements FeedServer.Source, Load {
         if (!status.problem().isEmpty()) {
             return status.problem();
         }
-        if (machine.putOffBytes() > 0) {
+        if (putOffBytes() > 0) {
             return NodeReport.LedgerCopy.PUT_OFF;
         }
         if (rescueProof.hasFailed(shard)) {

@@ -160,6 +160,10 @@ final class EffectsMachine implements ShardMachine {
         return state != null && limits.isBehind(state.files, state.judge.neededBytes());
     }
 
+    boolean isWarm() {
+        return slotAllowance > 0;
+    }
+
     /** Sets the memory that open slots may take. */
     void allow(long bytes) {
         Loaded state = loaded;

@@ -7,7 +7,8 @@ import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
-import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.raft.Replica;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.Directories;
@@ -24,11 +25,11 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
-final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
+final class LedgerMachine implements ShardMachine {
     private static final String IMAGE_FILE = "ledger";
 
     /** What the machine needs of its node. It holds its lock while it calls these. */
-    interface Surroundings {
+    interface Surroundings extends SnapshotRoom {
         void chunkAdded();
 
         /** Without the lock. */
@@ -38,12 +39,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         boolean admitsLoad(int shard, long bytes);
 
         void loadEnded(int shard);
-
-        /** Without the lock. The same for a snapshot from another node, and the disk. */
-        boolean admitsCopy(int shard, long bytes, long replacedBytes);
-
-        /** Without the lock. */
-        void copyEnded(int shard);
 
         /** The standing shows a new seal, whose sum a release waits for. */
         void sealed();
@@ -118,30 +113,48 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.halves = new SplitCopier(genesis, scratch, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
-    boolean beginsAt(Origin other) {
+    @Override
+    public Proposer.Log logOn(Replica replica) {
+        return Proposer.Log.ofEvents(replica);
+    }
+
+    @Override
+    public boolean beginsAt(Origin other) {
         return origin.firstMinute() == other.firstMinute();
     }
 
-    Outbox outbox() {
+    @Override
+    public Outbox outbox() {
         return outbox;
     }
 
-    /** Null while the machine has no state. */
-    @Nullable
-    Standing standing() {
+    @Override
+    public @Nullable Standing standing() {
         return standing;
     }
 
-    long fenceFloor() {
+    @Override
+    public long fenceFloor() {
         return fenceFloor;
     }
 
-    long listenerBytes() {
+    @Override
+    public long neededBytes() {
         return listenerBytes;
     }
 
-    /** About the size of a snapshot's image. */
-    long imageBytes() {
+    @Override
+    public boolean isBehind() {
+        return false;
+    }
+
+    @Override
+    public long listenerBytes() {
+        return listenerBytes;
+    }
+
+    @Override
+    public long imageBytes() {
         return listenerBytes - heldArchiveBytes + archivedBytes;
     }
 
@@ -263,8 +276,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         }
     }
 
-    /** See {@link Horizon#firstKeptDay}. */
-    void keepFrom(int day) {
+    @Override
+    public void keepFrom(int day) {
         firstKeptDay = day;
     }
 
@@ -375,8 +388,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         surroundings.copyEnded(shard);
     }
 
-    /** Whether the last snapshot that was offered did not fit on the disk. */
-    boolean lacksDisk() {
+    @Override
+    public boolean lacksDisk() {
         return lacksDisk;
     }
 
@@ -396,7 +409,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         close();
     }
 
-    /** Frees the state and deletes the outbox. */
     @Override
     public void close() throws IOException {
         try {

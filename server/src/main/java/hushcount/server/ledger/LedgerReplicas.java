@@ -12,6 +12,7 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Scratch;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
@@ -39,11 +40,14 @@ final class LedgerReplicas {
     private static final Duration FOR_RESCUE = Duration.ofSeconds(30);
     private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
 
+    interface Machines {
+        ShardMachine create(Origin origin, int shard, Path directory);
+    }
+
     private final Environment env;
-    private final Genesis genesis;
+    private final Machines machines;
     private final String self;
     private final Path directory;
-    private final Scratch ids;
     private final RaftHost raft;
     private final Map<Integer, Copy> copies;
     private final LedgerMachine.Surroundings surroundings;
@@ -58,23 +62,21 @@ final class LedgerReplicas {
 
     LedgerReplicas(
             Environment env,
-            Genesis genesis,
+            Machines machines,
             String self,
             LeaderFitness fitness,
             NeededCopies needed,
             Path directory,
-            Scratch ids,
             RaftHost raft,
             Map<Integer, Copy> copies,
             LedgerMachine.Surroundings surroundings,
             Runnable wakeLeader) {
         this.env = env;
-        this.genesis = genesis;
+        this.machines = machines;
         this.self = self;
         this.fitness = fitness;
         this.needed = needed;
         this.directory = directory;
-        this.ids = ids;
         this.raft = raft;
         this.copies = copies;
         this.surroundings = surroundings;
@@ -164,19 +166,13 @@ final class LedgerReplicas {
     private Replica open(View view, LedgerShard shard) {
         Topology topology = view.topology();
         Copy copy = copies.get(shard.id());
-        LedgerMachine machine = copy != null
+        ShardMachine machine = copy != null
                 ? copy.machine
-                : new LedgerMachine(
-                        env,
-                        genesis,
-                        topology.origin(),
-                        shard.id(),
-                        scratchIn(directory).resolve("shard-" + shard.id()),
-                        ids,
-                        surroundings,
-                        mostUndoBytes());
+                : machines.create(topology.origin(), shard.id(), scratchIn(directory).resolve("shard-" + shard.id()));
         needed.follow(shard);
-        machine.setStoresOnly(shard.isOnlyStoredBy(self));
+        if (machine instanceof LedgerMachine inMemory) {
+            inMemory.setStoresOnly(shard.isOnlyStoredBy(self));
+        }
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty(view, shard), machine);
         // Counters may need its rows for published minutes. Only declare-moved lets it count again.
         if (view.progress().holds().contains(Progress.Hold.COPIED)
@@ -245,11 +241,6 @@ final class LedgerReplicas {
                 copy.machine.close();
             }
         }
-    }
-
-    /** A node writes one snapshot at a time. */
-    private long mostUndoBytes() {
-        return Math.min(env.maxHeapBytes() / 16, 512 << 20);
     }
 
     /** What is in it does not outlast the process. */

@@ -55,6 +55,7 @@ public final class LedgerService implements AutoCloseable {
     private final LoadGuard loads;
     private final DiskGuard disk;
     private final Scratch ids;
+    private final Optional<JudgingOnce> once;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
@@ -64,7 +65,11 @@ public final class LedgerService implements AutoCloseable {
     private final PeerFeed feed;
     private volatile boolean stopping;
 
-    /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
+    /**
+     * Starts at once. The directory must be on the same file system as Raft's, which links to files in it.
+     *
+     * @param judgeOnce see {@link LedgerLimits#ifSwitchedOn}
+     */
     public LedgerService(
             Environment env,
             Genesis genesis,
@@ -74,6 +79,7 @@ public final class LedgerService implements AutoCloseable {
             ClusterView cluster,
             ClusterClock clock,
             DiskGuard disk,
+            Optional<LedgerLimits> judgeOnce,
             PrometheusRegistry registry) {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
@@ -85,7 +91,7 @@ public final class LedgerService implements AutoCloseable {
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
-        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards);
+        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, this::shardsBehind);
         // A node that would refuse all events is not fit to lead.
         LeaderFitness fitness = new LeaderFitness(
                 env,
@@ -99,17 +105,20 @@ public final class LedgerService implements AutoCloseable {
         this.disk = disk;
         ids = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
+        once = judgeOnce.map(limits -> new JudgingOnce(env, genesis, limits, copies.values()));
+        Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
-                genesis,
+                (origin, shard, folder) -> once.isPresent()
+                        ? once.get().newMachine(origin, shard, folder, surroundings)
+                        : new LedgerMachine(env, genesis, origin, shard, folder, ids, surroundings, mostUndoBytes()),
                 peers.self(),
                 fitness,
                 needed,
                 directory,
-                ids,
                 raft,
                 copies,
-                new Surroundings(raft),
+                surroundings,
                 leads::wake);
         intake = new Intake(
                 cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
@@ -190,16 +199,18 @@ public final class LedgerService implements AutoCloseable {
             copy.machine.close();
         }
         splits.close();
+        once.ifPresent(JudgingOnce::close);
     }
 
     private boolean hasRoom(Copy copy) {
-        return capacity.hasDisk() && capacity.hasMemory() && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
+        return capacity.hasDisk() && capacity.hasMemory() && !copy.isBehind() && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
         ids.forgetFailure();
-        loads.review(copies.values());
+        loads.review(copies.values().stream().filter(copy -> copy.inMemory().isPresent()).toList());
+        divideMemory();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
         if (view == null) {
@@ -222,6 +233,19 @@ public final class LedgerService implements AutoCloseable {
         return UPKEEP_GAP;
     }
 
+    private void divideMemory() {
+        once.ifPresent(shards -> shards.divideMemory(capacity.memory()));
+    }
+
+    /** A node writes one snapshot at a time. */
+    private long mostUndoBytes() {
+        return Math.min(env.maxHeapBytes() / 16, 512 << 20);
+    }
+
+    private List<Integer> shardsBehind() {
+        return copies.values().stream().filter(Copy::isBehind).map(copy -> copy.shard.id()).toList();
+    }
+
     private LongSummaryStatistics copyBytes() {
         return copies.values().stream()
                 .mapToLong(copy -> copy.machine.listenerBytes())
@@ -232,7 +256,7 @@ public final class LedgerService implements AutoCloseable {
         return capacity.hasMemory()
                 ? List.of()
                 : copies.values().stream()
-                        .filter(copy -> !copy.machine.storesOnly())
+                        .filter(copy -> copy.inMemory().isPresent() && !copy.machine.storesOnly())
                         .map(copy -> copy.shard.id())
                         .toList();
     }
@@ -247,7 +271,7 @@ public final class LedgerService implements AutoCloseable {
                         .mapToLong(copy -> copy.machine.imageBytes())
                         .summaryStatistics(),
                 copies.values().stream()
-                        .filter(copy -> !copy.machine.storesOnly())
+                        .filter(copy -> copy.inMemory().isPresent() && !copy.machine.storesOnly())
                         .mapToLong(copy -> copy.replica.unappliedBytes())
                         .sum());
         if (capacity.needsShortLogs()) {
@@ -255,7 +279,7 @@ public final class LedgerService implements AutoCloseable {
         }
     }
 
-    private final class Surroundings implements LedgerMachine.Surroundings {
+    private final class Surroundings implements LedgerMachine.Surroundings, EffectsMachine.Surroundings {
         private final RaftHost raft;
 
         Surroundings(RaftHost raft) {
@@ -290,6 +314,13 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void mayLead() {
             leads.wake();
+            // A new leader's slots come before those of the node's followers.
+            once.ifPresent(_ -> upkeep.wake());
+        }
+
+        @Override
+        public void filesGrew() {
+            once.ifPresent(JudgingOnce::filesGrew);
         }
 
         @Override
@@ -308,6 +339,11 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void childBorn(int child, Path snapshot, Ledger state) throws IOException {
             splits.keepFirstState(child, state);
+            childBorn(child, snapshot);
+        }
+
+        @Override
+        public void childBorn(int child, Path snapshot) throws IOException {
             raft.seed(child, snapshot);
             cluster.reportSoon();
         }

@@ -7,7 +7,6 @@ import hushcount.server.view.Placement;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,14 +15,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class PeerCapacity {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final Duration REFRESH = Duration.ofSeconds(1);
     private static final Duration VALID = Duration.ofSeconds(5);
 
-    private record Answer(boolean disk, Set<Integer> fullShards, long atNanos) {}
+    private record Answer(boolean disk, Set<Integer> fullShards, Set<Integer> shardsBehind, long atNanos) {}
 
     private final Clock clock;
     private final Peers peers;
@@ -33,13 +34,17 @@ final class PeerCapacity {
     /**
      * @param disk whether this node's disk has room
      * @param fullShards the shards whose copies here would grow with more events, and have no memory for that
+     * @param shardsBehind the shards whose copies here have a backlog of entries or of their files' upkeep
      */
-    PeerCapacity(Clock clock, Peers peers, BooleanSupplier disk, Supplier<List<Integer>> fullShards) {
+    PeerCapacity(Clock clock, Peers peers, BooleanSupplier disk, Supplier<List<Integer>> fullShards, Supplier<List<Integer>> shardsBehind) {
         this.clock = clock;
         this.peers = peers;
         peers.register(PeerMethod.ROOM, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
-            fullShards.get().forEach(answer::writeVarint);
+            for (List<Integer> shards : List.of(fullShards.get(), shardsBehind.get())) {
+                answer.writeVarint(shards.size());
+                shards.forEach(answer::writeVarint);
+            }
             return CompletableFuture.completedFuture(answer.toByteArray());
         });
     }
@@ -47,11 +52,11 @@ final class PeerCapacity {
     /**
      * For a leader that has room itself; never blocks. No deciding copy may be out of memory, since its node would be
      * killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
-     * sealing.
+     * sealing. Likewise a copy may fall behind, if a majority keeps up, so that one of them can take over promptly.
      */
     boolean onOtherNodes(int shard, Placement placement) {
-        int withDisk = 1;
-        boolean anyDiskFull = false;
+        int fit = 1;
+        boolean anyUnfit = false;
         for (String node : placement.holders()) {
             Answer answer =
                     node.equals(peers.self()) ? null : recentAnswer(node).orElse(null);
@@ -59,11 +64,12 @@ final class PeerCapacity {
                 return false;
             }
             if (answer != null && placement.members().contains(node)) {
-                withDisk += answer.disk() ? 1 : 0;
-                anyDiskFull |= !answer.disk();
+                boolean isFit = answer.disk() && !answer.shardsBehind().contains(shard);
+                fit += isFit ? 1 : 0;
+                anyUnfit |= !isFit;
             }
         }
-        return !anyDiskFull || 2 * withDisk > placement.members().size();
+        return !anyUnfit || 2 * fit > placement.members().size();
     }
 
     private Optional<Answer> recentAnswer(String node) {
@@ -80,11 +86,10 @@ final class PeerCapacity {
     private Answer read(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "an answer about room");
-        boolean disk = in.readBoolean();
-        Set<Integer> fullShards = new HashSet<>();
-        while (in.hasRemaining()) {
-            fullShards.add(in.readVarint());
-        }
-        return new Answer(disk, fullShards, clock.nanoTime());
+        return new Answer(in.readBoolean(), readShards(in), readShards(in), clock.nanoTime());
+    }
+
+    private static Set<Integer> readShards(ByteReader in) {
+        return Stream.generate(in::readVarint).limit(in.readCount()).collect(Collectors.toSet());
     }
 }

@@ -50,7 +50,8 @@ final class Splits implements AutoCloseable {
 
     /** For a leader's next seal; 0 if none. The followers began to prepare at about the same time. */
     int childToSplitOff(Copy copy) {
-        return !clock.flows() || copy.machine.splitPhase() == Phase.READY ? copy.shard.splitChild() : 0;
+        boolean isReady = copy.inMemory().map(machine -> machine.splitPhase() == Phase.READY).orElse(true);
+        return !clock.flows() || isReady ? copy.shard.splitChild() : 0;
     }
 
     /** Holds a child's state until its replica starts, which then need not read the seed. */
@@ -76,12 +77,14 @@ final class Splits implements AutoCloseable {
         dropUnwantedStates();
         boolean busy = false;
         for (Copy copy : copies.values()) {
-            busy |= copy.machine.splitPhase() != Phase.IDLE && copy.machine.copySome();
-            busy |= isPastRelease(copy) && copy.machine.tidySome();
+            if (copy.machine instanceof LedgerMachine machine) {
+                busy |= machine.splitPhase() != Phase.IDLE && machine.copySome();
+                busy |= isPastRelease(copy) && machine.tidySome();
+            }
         }
         for (Copy copy : copies.values()) {
-            if (!anyIs(Phase.COPYING)) {
-                beginWhatIsDue(copy);
+            if (copy.machine instanceof LedgerMachine machine && !anyIs(Phase.COPYING)) {
+                beginWhatIsDue(copy, machine);
             }
         }
         if (busy || anyIs(Phase.COPYING)) {
@@ -91,21 +94,21 @@ final class Splits implements AutoCloseable {
     }
 
     private boolean anyIs(Phase phase) {
-        return copies.values().stream().anyMatch(copy -> copy.machine.splitPhase() == phase);
+        return copies.values().stream().flatMap(copy -> copy.inMemory().stream()).anyMatch(machine -> machine.splitPhase() == phase);
     }
 
-    private void beginWhatIsDue(Copy copy) throws IOException {
+    private void beginWhatIsDue(Copy copy, LedgerMachine machine) throws IOException {
         LedgerShard shard = copy.shard;
         Standing standing = copy.machine.standing();
         if (isPastRelease(copy)) {
-            copy.machine.forgetChildsListeners();
+            machine.forgetChildsListeners();
         }
         // Otherwise the view or the copy has passed a split that the other has yet to reach.
         if (standing != null && standing.range().equals(shard.range())) {
             if (shard.splitChild() == 0) {
-                copy.machine.callOffSplit();
+                machine.callOffSplit();
             } else if (clock.flows() && millisIntoMinute(copy) >= PREPARE_FROM_MILLIS) {
-                copy.machine.prepareSplit();
+                machine.prepareSplit();
             }
         }
     }

@@ -7,6 +7,7 @@ import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.host.RatisHost;
 import hushcount.server.store.FileIdentity;
@@ -70,6 +71,7 @@ public final class Node implements AutoCloseable {
                 peers::know,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
+                LedgerLimits.ifSwitchedOn(),
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));

@@ -23,6 +23,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.LedgerService;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -86,6 +87,7 @@ public final class Services implements AutoCloseable {
             BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook,
             Raft replicas,
             HeapLender heap,
+            Optional<LedgerLimits> judgeOnce,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -114,7 +116,7 @@ public final class Services implements AutoCloseable {
                             .map(View::progress)
                             .orElse(null));
             ledger = running.keep(
-                    new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, metrics));
+                    new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, judgeOnce, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));

@@ -29,12 +29,11 @@ class LedgerReplicasTest {
         stored.addAll(Set.of(1L, 2L));
         var replicas = new LedgerReplicas(
                 Environment.SYSTEM,
-                Fixtures.GENESIS,
+                null,
                 "a",
                 null,
                 null,
                 root,
-                null,
                 host(),
                 new HashMap<>(),
                 null,

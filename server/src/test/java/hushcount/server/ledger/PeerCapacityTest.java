@@ -32,9 +32,23 @@ class PeerCapacityTest {
         assertThat(leader.onOtherNodes(SHARD, on("silent", "roomy"))).isTrue();
     }
 
+    @Test
+    void aBacklogStopsTheShardUnlessAMajorityKeepsUp() {
+        node("prompt", true, true);
+        nodeThatIsBehind("slow");
+        nodeThatIsBehind("slower");
+        until(() -> !leader.onOtherNodes(SHARD, on("slow", "slower")));
+        until(() -> leader.onOtherNodes(SHARD, on("slow", "prompt")));
+        assertThat(leader.onOtherNodes(SHARD + 1, on("slow", "slower"))).isTrue();
+    }
+
     private PeerCapacity node(String id, boolean disk, boolean memory) {
         return new PeerCapacity(
-                Environment.SYSTEM, network.join(id), () -> disk, () -> memory ? List.of() : List.of(SHARD));
+                Environment.SYSTEM, network.join(id), () -> disk, () -> memory ? List.of() : List.of(SHARD), List::of);
+    }
+
+    private PeerCapacity nodeThatIsBehind(String id) {
+        return new PeerCapacity(Environment.SYSTEM, network.join(id), () -> true, List::of, () -> List.of(SHARD));
     }
 
     private static Placement on(String first, String second) {

@@ -362,6 +362,9 @@ final class ModelReplica implements Replica {
         }
         ModelVoter voter = run == null ? startRun() : run;
         voter.health.check();
+        if (voter.decides) {
+            machine.check();
+        }
         if (machine.storesOnly()) {
             resign();
             loader().unload();

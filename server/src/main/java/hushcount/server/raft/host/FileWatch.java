@@ -134,7 +134,8 @@ final class FileWatch {
     private boolean replaceFromMemory() throws InterruptedException {
         try {
             parts.snapshotter().replaceFiles(run);
-            return true;
+            // A new snapshot that only links to the same files mends the log, but not them.
+            return !run.driver().keepsStateInFiles() || files.snapshotIsSound();
         } catch (IOException e) {
             LOGGER.warn(
                     "Group {} could not replace its files from memory",

@@ -215,6 +215,9 @@ final class Supervisor {
             return;
         }
         current.check();
+        if (current.driver().decides()) {
+            machine.check();
+        }
         files.checkPresent();
         loadOrUnload(current);
         Optional<Path> snapshot = intake.step(current);

@@ -49,6 +49,7 @@ public final class ReplicaFiles {
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
     private volatile boolean snapshotChecked;
     private volatile boolean suspect;
+    private volatile boolean wasRestored;
     /** Found while the replica ran, and left for the next recovery. */
     private volatile @Nullable DamagedFileException snapshotDamage;
 
@@ -108,14 +109,17 @@ public final class ReplicaFiles {
 
     /** Reads the snapshot through, unless that has been done since it was found, written or copied. */
     public void checkSnapshot() throws IOException {
-        useSnapshot(_ -> {});
+        useSnapshot(true, _ -> {});
     }
 
     public void restore(ReplicatedMachine machine) throws IOException {
         if (snapshot().isEmpty()) {
             machine.reset();
         }
-        useSnapshot(machine::restore);
+        // A later load follows a failure, which may have been the machine's finding of damage.
+        boolean readsAll = wasRestored || !machine.keepsStateInFiles();
+        wasRestored = true;
+        useSnapshot(readsAll, machine::restore);
     }
 
     /** Something could not be read, so the next recovery checks everything. */
@@ -281,15 +285,17 @@ public final class ReplicaFiles {
         mark.noteSynced(index);
     }
 
-    private void useSnapshot(CheckedConsumer<Path, IOException> use) throws IOException {
+    private void useSnapshot(boolean readsAll, CheckedConsumer<Path, IOException> use) throws IOException {
         Path snapshot = snapshot().orElse(null);
         if (snapshot == null) {
             return;
         }
         try {
-            if (!snapshotChecked) {
+            if (!snapshotChecked && readsAll) {
                 Manifest.verify(snapshot);
                 snapshotChecked = true;
+            } else if (!snapshotChecked) {
+                Manifest.verifySizes(snapshot);
             }
             use.accept(snapshot);
         } catch (UnreadableFileException e) {

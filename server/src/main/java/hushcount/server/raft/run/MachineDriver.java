@@ -82,6 +82,11 @@ public final class MachineDriver extends BaseStateMachine {
         return decides;
     }
 
+    /** See {@link ReplicatedMachine#keepsStateInFiles}. */
+    public boolean keepsStateInFiles() {
+        return machine.keepsStateInFiles();
+    }
+
     /** -1 unless it decides. */
     public long appliedIndex() {
         return decides ? applied.index() : SnapshotLabel.NONE.index();

@@ -124,7 +124,7 @@ public final class Snapshotter {
         purgeWhatIsDue(run.log());
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
-        if ((requested || isDue(logWeight, limit.snapshotBytes()))
+        if ((requested || isDue(logWeight, driver.keepsStateInFiles() ? 0 : limit.snapshotBytes()))
                 && !awaitsRoom()
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {

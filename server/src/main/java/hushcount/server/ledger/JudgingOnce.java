@@ -1,0 +1,87 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.server.identity.Genesis;
+import hushcount.server.view.NodeMemory;
+import hushcount.server.view.Origin;
+import hushcount.server.view.Worker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** What a node's {@link EffectsMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
+final class JudgingOnce implements AutoCloseable {
+    /** New effects wake the upkeep. This is for files that a snapshot or a finished read has left to it. */
+    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+    private final Environment env;
+    private final Genesis genesis;
+    private final LedgerLimits limits;
+    private final Collection<Copy> copies;
+    private final JudgingThreads threads;
+    private final Worker upkeep;
+
+    /** Starts at once. The collection is a live view. */
+    JudgingOnce(Environment env, Genesis genesis, LedgerLimits limits, Collection<Copy> copies) {
+        this.env = env;
+        this.genesis = genesis;
+        this.limits = limits;
+        this.copies = copies;
+        threads = new JudgingThreads(env);
+        upkeep = new Worker(env, "ledger-files", this::tendFiles);
+        upkeep.start();
+    }
+
+    EffectsMachine newMachine(Origin origin, int shard, Path directory, EffectsMachine.Surroundings surroundings) {
+        return new EffectsMachine(env, genesis, origin, shard, directory, surroundings, threads, limits);
+    }
+
+    void filesGrew() {
+        upkeep.wake();
+    }
+
+    /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
+    void divideMemory(NodeMemory memory) {
+        List<EffectsMachine> machines = new ArrayList<>();
+        List<SlotMemory.Claim> claims = new ArrayList<>();
+        long budgetBytes = memory.roomBytes();
+        for (Copy copy : copies) {
+            if (copy.machine instanceof EffectsMachine machine) {
+                machines.add(machine);
+                claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.isWarm(), machine.neededBytes()));
+                budgetBytes += machine.listenerBytes();
+            }
+        }
+        long[] allowances = SlotMemory.divide(budgetBytes, claims);
+        for (int at = 0; at < allowances.length; at++) {
+            machines.get(at).allow(allowances[at]);
+        }
+    }
+
+    /** Close the machines first. */
+    @Override
+    public void close() {
+        upkeep.close();
+        threads.close();
+    }
+
+    /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
+    private Duration tendFiles() throws IOException {
+        boolean mayBeMore = false;
+        IOException failure = null;
+        for (Copy copy : copies) {
+            try {
+                mayBeMore |= copy.machine instanceof EffectsMachine machine && machine.tendFiles();
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null && !mayBeMore) {
+            throw failure;
+        }
+        return mayBeMore ? Duration.ZERO : LONGEST_REST;
+    }
+}
