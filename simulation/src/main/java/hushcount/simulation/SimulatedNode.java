@@ -258,6 +258,7 @@ final class SimulatedNode {
                     peers::know,
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
                     HeapLender.UNLIMITED,
+                    world.judgeOnce,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));

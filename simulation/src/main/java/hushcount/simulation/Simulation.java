@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
 import hushcount.simulation.machine.Log;
@@ -53,7 +54,12 @@ public final class Simulation {
 
     /** The journal gets the faults, the violations and the nodes' logs, dated by simulated time. */
     public static Outcome run(Scenario scenario, Consumer<String> journal) {
-        World world = new World(scenario, journal);
+        return run(scenario, LedgerLimits.ifSwitchedOn().isPresent(), journal);
+    }
+
+    /** The same, with the ledger whose leader alone judges if {@code judgesOnce} is set. */
+    public static Outcome run(Scenario scenario, boolean judgesOnce, Consumer<String> journal) {
+        World world = new World(scenario, judgesOnce, journal);
         Simulation simulation = new Simulation(world);
         try (var _ = new Log(world.scheduler, line -> simulation.read(line, journal))) {
             world.scheduler.run(world.outside, simulation::play);

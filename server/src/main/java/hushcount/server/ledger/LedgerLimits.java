@@ -3,11 +3,16 @@ package hushcount.server.ledger;
 import hushcount.server.ledger.files.ShardFiles;
 import java.util.Optional;
 
-/** The sizes at which a copy's files and its judging do their work. Tests make them tiny, so that few events reach every path. */
+/** The sizes at which a copy's files and its judging do their work. */
 public record LedgerLimits(
         hushcount.server.ledger.files.Limits files, hushcount.server.ledger.protocol.Limits judging) {
     public static final LedgerLimits DEFAULT = new LedgerLimits(
             hushcount.server.ledger.files.Limits.DEFAULT, hushcount.server.ledger.protocol.Limits.DEFAULT);
+
+    /** With these, a few hundred events fill entries, write runs, make checkpoints and halve slots. */
+    public static final LedgerLimits TINY = new LedgerLimits(
+            new hushcount.server.ledger.files.Limits(1 << 10, 1 << 10, 6 << 10, 4),
+            new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4));
 
     private static final String SWITCH = "HUSHCOUNT_JUDGE_ONCE";
 

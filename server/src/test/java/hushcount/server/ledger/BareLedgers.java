@@ -60,20 +60,32 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     private final Environment env;
     private final Hosts hosts;
+    private final Optional<LedgerLimits> judgeOnce;
     private final Path root;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
 
     /** On real Raft. */
     BareLedgers(Path root, List<String> members) throws IOException {
+        this(root, members, LedgerLimits.ifSwitchedOn());
+    }
+
+    BareLedgers(Path root, List<String> members, Optional<LedgerLimits> judgeOnce) throws IOException {
         this(
                 Environment.SYSTEM,
                 (directory, peers, copier) -> new RatisHost(directory, peers, copier, new PrometheusRegistry()),
                 root,
-                members);
+                members,
+                judgeOnce);
     }
 
     /** Starts those nodes, with shard 1 on all of them. */
     BareLedgers(Environment env, Hosts hosts, Path root, List<String> members) throws IOException {
+        this(env, hosts, root, members, LedgerLimits.ifSwitchedOn());
+    }
+
+    private BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, Optional<LedgerLimits> judgeOnce)
+            throws IOException {
+        this.judgeOnce = judgeOnce;
         this.env = env;
         this.hosts = hosts;
         network = new MemoryNetwork(env);
@@ -106,6 +118,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 views,
                 new TestClock(0, () -> current().progress()),
                 new DiskGuard(() -> freeBytes, 0),
+                judgeOnce,
                 new PrometheusRegistry());
         nodes.put(id, new Node(copier, raft, service));
     }

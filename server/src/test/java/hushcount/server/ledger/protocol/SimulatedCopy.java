@@ -3,6 +3,7 @@ package hushcount.server.ledger.protocol;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 
 import hushcount.env.Environment;
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.store.Directories;
@@ -25,10 +26,6 @@ import org.jspecify.annotations.Nullable;
  * runs next.
  */
 final class SimulatedCopy implements AutoCloseable {
-    private static final hushcount.server.ledger.files.Limits TINY_FILES =
-            new hushcount.server.ledger.files.Limits(1 << 10, 1 << 10, 6 << 10, 4);
-    private static final Limits TINY_ENTRIES = new Limits(1 << 10, 2 << 10, 4);
-
     interface Log {
         void propose(SimulatedCopy from, Position position, byte[] entry);
     }
@@ -132,12 +129,12 @@ final class SimulatedCopy implements AutoCloseable {
     private ShardFiles loadFiles() throws IOException {
         Path folder = directory.resolve("listeners");
         return snapshot == null
-                ? ShardFiles.empty(Environment.SYSTEM, folder, committed.standing().range(), TINY_FILES)
-                : ShardFiles.restore(Environment.SYSTEM, folder, Objects.requireNonNull(snapshot).directory, TINY_FILES);
+                ? ShardFiles.empty(Environment.SYSTEM, folder, committed.standing().range(), LedgerLimits.TINY.files())
+                : ShardFiles.restore(Environment.SYSTEM, folder, Objects.requireNonNull(snapshot).directory, LedgerLimits.TINY.files());
     }
 
     private Judging newJudging() {
-        return new Judging(GENESIS.countKey(), new Node(), TINY_ENTRIES, committed.commit(files.reading()));
+        return new Judging(GENESIS.countKey(), new Node(), LedgerLimits.TINY.judging(), committed.commit(files.reading()));
     }
 
     private final class Node implements Host {
