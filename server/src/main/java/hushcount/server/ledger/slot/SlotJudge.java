@@ -79,7 +79,9 @@ public final class SlotJudge {
         long hash = events.listenerHashes[event];
         int tag = events.listenerTags[event];
         long id = events.fingerprints[event];
-        if (slot.hasOnlyIds() || slot.precisions.length != precisions.length || !slot.range().contains(hash)) {
+        if (slot.hasOnlyIds()
+                || slot.precisions.length != precisions.length
+                || !slot.range().contains(hash)) {
             throw new IllegalArgumentException("the slot does not hold this event's listener and day");
         }
         slot.makeSearchable();
@@ -92,7 +94,7 @@ public final class SlotJudge {
         }
         countedKeys = 0;
         admission.preferred = preferred;
-        readPlays(region, listener, 0, minuteOfDay);
+        readPlays(region, listener, 0);
         CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
         if (fit != CapRule.Fit.FITS && (wasTallied || !admission.samplesRefusal(id))) {
             return verdictFor(fit);
@@ -102,7 +104,7 @@ public final class SlotJudge {
         }
         if (fit == CapRule.Fit.FITS) {
             for (int rollup = 1; rollup < onKeys.length; rollup++) {
-                readPlays(region, listener, rollup, minuteOfDay);
+                readPlays(region, listener, rollup);
             }
             countedKeys = admission.count(minuteOfDay, id, hash, sink);
         } else {
@@ -118,7 +120,7 @@ public final class SlotJudge {
     }
 
     /** Tells the admission of the listener's earlier plays of one of the event's keys. */
-    private void readPlays(Region region, int listener, int keyIndex, int minute) {
+    private void readPlays(Region region, int listener, int keyIndex) {
         history.clear();
         if (listener != Listeners.ABSENT) {
             Precision precision = precisions[keyIndex];
@@ -127,7 +129,11 @@ public final class SlotJudge {
             int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
             if (Head.hasCompactList(account)) {
                 CompactList.collect(
-                        region.list(account), Head.listLength(account), onKeys[keyIndex], precision.heavyBits(), history);
+                        region.list(account),
+                        Head.listLength(account),
+                        onKeys[keyIndex],
+                        precision.heavyBits(),
+                        history);
             } else {
                 ExactList.collect(region.list(account), Head.listLength(account), onKeys[keyIndex], bits, history);
             }
