@@ -20,9 +20,12 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
+import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,11 +39,11 @@ import org.jspecify.annotations.Nullable;
  * to the outbox. A snapshot is the small {@link Committed} state and hard links to those files, so loading reads next to
  * nothing, and slots are opened afterwards as they are needed.
  */
-final class EffectsMachine implements ShardMachine {
+sealed class EffectsMachine implements ShardMachine permits UpgradingMachine {
     private static final String STATE_FILE = "committed";
     private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
     private static final byte[] APPLIED = {1};
-    private static final byte[] NOT_APPLIED = {};
+    static final byte[] NOT_APPLIED = {};
 
     /** What the machine needs of its node. None of these may wait for the machine. */
     interface Surroundings extends SnapshotRoom {
@@ -61,17 +64,29 @@ final class EffectsMachine implements ShardMachine {
         void childBorn(int child, Path snapshot) throws IOException;
     }
 
+    /** @param directory scratch, on the same file system as Raft's snapshots */
+    record Setting(
+            Environment env,
+            Genesis genesis,
+            Origin origin,
+            int shard,
+            Path directory,
+            Surroundings surroundings,
+            JudgingThreads threads,
+            LedgerLimits limits) {
+        /** Empty for a shard that was split from another. */
+        Optional<Origin.Shard> firstShard() {
+            return origin.shards().stream().filter(first -> first.id() == shard).findFirst();
+        }
+    }
+
     /** All that a load makes, and the next one replaces. */
     private record Loaded(Committed committed, ShardFiles files, ShardJudge judge) {}
 
-    private final Environment env;
-    private final Genesis genesis;
-    private final Origin origin;
+    final Setting setting;
+
     private final int shard;
-    private final Path directory;
     private final Surroundings surroundings;
-    private final JudgingThreads threads;
-    private final LedgerLimits limits;
     private final Outbox outbox;
     private final AtomicInteger firstKeptDay = new AtomicInteger();
     /** Guards the committed state, and keeps the commits that the judge is given in their order. */
@@ -88,24 +103,11 @@ final class EffectsMachine implements ShardMachine {
     /** Loading again cannot mend this, since the log itself takes a listener over the caps. */
     private volatile @Nullable AuditException failedAudit;
 
-    EffectsMachine(
-            Environment env,
-            Genesis genesis,
-            Origin origin,
-            int shard,
-            Path directory,
-            Surroundings surroundings,
-            JudgingThreads threads,
-            LedgerLimits limits) {
-        this.env = env;
-        this.genesis = genesis;
-        this.origin = origin;
-        this.shard = shard;
-        this.directory = directory;
-        this.surroundings = surroundings;
-        this.threads = threads;
-        this.limits = limits;
-        this.outbox = new Outbox(env, directory.resolve("outbox"));
+    EffectsMachine(Setting setting) {
+        this.setting = setting;
+        shard = setting.shard;
+        surroundings = setting.surroundings;
+        outbox = new Outbox(setting.env, setting.directory.resolve("outbox"));
     }
 
     @Override
@@ -118,7 +120,7 @@ final class EffectsMachine implements ShardMachine {
 
     @Override
     public boolean beginsAt(Origin other) {
-        return origin.firstMinute() == other.firstMinute();
+        return setting.origin.firstMinute() == other.firstMinute();
     }
 
     @Override
@@ -138,8 +140,7 @@ final class EffectsMachine implements ShardMachine {
 
     @Override
     public long listenerBytes() {
-        Loaded state = loaded;
-        return state == null ? 0 : state.judge.slotBytes();
+        return slotBytes();
     }
 
     @Override
@@ -157,7 +158,12 @@ final class EffectsMachine implements ShardMachine {
     @Override
     public boolean isBehind() {
         Loaded state = loaded;
-        return state != null && limits.isBehind(state.files, state.judge.neededBytes());
+        return state != null && setting.limits.isBehind(state.files, state.judge.neededBytes());
+    }
+
+    long slotBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.judge.slotBytes();
     }
 
     boolean isWarm() {
@@ -259,15 +265,12 @@ final class EffectsMachine implements ShardMachine {
         try {
             check();
             Loaded state = current();
-            List<Path> inherited = outbox.linkInto(snapshot);
+            Remainder rows = linkOutbox(snapshot);
             byte[] committed = state.committed.encode();
             Capture capture = state.files.capture(state.files.range());
             return () -> {
                 write(committed, capture, snapshot);
-                // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
-                for (Path file : inherited) {
-                    Manifest.verifyVouched(file);
-                }
+                rows.write();
             };
         } finally {
             lock.unlock();
@@ -276,36 +279,18 @@ final class EffectsMachine implements ShardMachine {
 
     @Override
     public void restore(Path snapshot) throws IOException {
-        lock.lock();
-        try {
-            close();
-            Committed committed;
-            try (var in = new ChecksummedInput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
-                committed = Committed.decode(genesis, in.readSized());
-            }
-            ShardFiles files = ShardFiles.restore(env, listenersFolder(), snapshot, limits.files());
-            outbox.restart(committed.end(), snapshot);
-            begin(committed, files);
-        } finally {
-            lock.unlock();
-        }
+        close();
+        load(snapshot);
     }
 
     /** A shard that was split from another stays without state until it gets a snapshot. */
     @Override
     public void reset() throws IOException {
-        lock.lock();
-        try {
-            close();
-            for (Origin.Shard first : origin.shards()) {
-                if (first.id() == shard) {
-                    Committed committed = Committed.empty(genesis, origin, first);
-                    outbox.restart(committed.end(), null);
-                    begin(committed, ShardFiles.empty(env, listenersFolder(), first.range(), limits.files()));
-                }
-            }
-        } finally {
-            lock.unlock();
+        close();
+        Optional<Committed> first = setting.firstShard().map(own -> Committed.empty(setting.genesis, setting.origin, own));
+        if (first.isPresent()) {
+            outbox.restart(first.get().end(), null);
+            takeOver(first.get());
         }
     }
 
@@ -343,37 +328,102 @@ final class EffectsMachine implements ShardMachine {
                 state.files.close();
             }
             outbox.close();
-            ShardFiles.discard(directory);
+            ShardFiles.discard(setting.directory);
         } finally {
             lock.unlock();
         }
     }
 
+    /** Whether the snapshot has a state of this kind. */
+    static boolean isIn(Path snapshot) {
+        return Files.exists(snapshot.resolve(STATE_FILE));
+    }
+
+    final boolean isLoaded() {
+        return loaded != null;
+    }
+
+    /** Whether it has the first state of a shard that began empty. Only the applying thread may ask. */
+    final boolean isBlank() {
+        Loaded state = loaded;
+        return state != null && state.committed.isBlank();
+    }
+
+    final void load(Path snapshot) throws IOException {
+        Committed committed;
+        try (var in = new ChecksummedInput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
+            committed = Committed.decode(setting.genesis, in.readSized());
+        }
+        ShardFiles files = ShardFiles.restore(setting.env, listenersFolder(), snapshot, setting.limits.files());
+        outbox.restart(committed.end(), snapshot);
+        begin(committed, files);
+    }
+
+    /** Goes on from that state without any listeners. The outbox must end where the state does. */
+    final void takeOver(Committed committed) throws IOException {
+        HashRange range = committed.standing().range();
+        begin(committed, ShardFiles.empty(setting.env, listenersFolder(), range, setting.limits.files()));
+    }
+
+    /** See {@link hushcount.server.ledger.protocol.Host#findOlderIds}. */
+    void findOlderIds(EventColumns events, int[] countedMinutes) {
+        Arrays.fill(countedMinutes, -1);
+    }
+
+    /** Comes before a child's first snapshot is handed to Raft. */
+    void addToSeed(Path seed) throws IOException {}
+
+    final Remainder linkOutbox(Path snapshot) throws IOException {
+        List<Path> inherited = outbox.linkInto(snapshot);
+        // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
+        return () -> {
+            for (Path file : inherited) {
+                Manifest.verifyVouched(file);
+            }
+        };
+    }
+
+    /** Takes an entry's chunks to the outbox, and shows other threads how far the shard has come. */
+    final void handOn(List<Chunk> chunks, Standing now, long floor) throws IOException {
+        for (Chunk chunk : chunks) {
+            outbox.append(chunk);
+            surroundings.chunkAdded();
+        }
+        publish(now, floor);
+        if (chunks.stream().anyMatch(chunk -> chunk.header().isSeal())) {
+            surroundings.sealed();
+        }
+    }
+
+    final void publish(Standing now, long floor) {
+        fenceFloor = floor;
+        standing = now;
+    }
+
+    final Path newSeed() throws IOException {
+        Path seed = setting.directory.resolve("child");
+        Directories.deleteTree(seed);
+        return Files.createDirectories(seed);
+    }
+
     private void begin(Committed committed, ShardFiles files) {
         firstKeptDay.accumulateAndGet(Math.max(files.firstKeptDay(), committed.standing().firstKeptDay()), Math::max);
         var judge = new ShardJudge(
-                env, genesis, shard, new Owner(files), threads, limits.judging(), committed.commit(files.reading()));
+                setting.env, setting.genesis, shard, new Owner(files), setting.threads, setting.limits.judging(), committed.commit(files.reading()));
         loaded = new Loaded(committed, files, judge);
-        publish(committed);
+        publish(committed.standing(), committed.fenceFloor());
         judge.review();
         surroundings.filesGrew();
     }
 
     /** The rows go first, since a release waits for a seal. */
     private void handOn(Loaded state, Committed.Outcome outcome) throws IOException {
-        for (Chunk chunk : outcome.chunks()) {
-            outbox.append(chunk);
-            surroundings.chunkAdded();
-        }
-        publish(state.committed);
-        if (outcome.chunks().stream().anyMatch(chunk -> chunk.header().isSeal())) {
-            surroundings.sealed();
-        }
+        handOn(outcome.chunks(), state.committed.standing(), state.committed.fenceFloor());
         if (outcome.child() != null) {
             splitOff(state, outcome.child());
         }
         outcome.effects().forEach(part -> state.files.append(part.day(), part.calibration(), part.effects()));
-        if (state.files.pendingBytes() >= limits.files().runBytes()) {
+        if (state.files.pendingBytes() >= setting.limits.files().runBytes()) {
             surroundings.filesGrew();
         }
     }
@@ -383,9 +433,8 @@ final class EffectsMachine implements ShardMachine {
      * split while the child's state is not safe.
      */
     private void splitOff(Loaded state, Committed.Child child) throws IOException {
-        Path seed = directory.resolve("child");
-        Directories.deleteTree(seed);
-        Files.createDirectories(seed);
+        Path seed = newSeed();
+        addToSeed(seed);
         write(child.state().encode(), state.files.capture(child.state().standing().range()), seed);
         surroundings.childBorn(child.shard(), seed);
         state.files.narrowTo(state.committed.standing().range());
@@ -420,17 +469,12 @@ final class EffectsMachine implements ShardMachine {
         }
     }
 
-    private void publish(Committed committed) {
-        fenceFloor = committed.fenceFloor();
-        standing = committed.standing();
-    }
-
     private Loaded current() throws IOException {
         return Optional.ofNullable(loaded).orElseThrow(() -> new IOException("ledger " + shard + " has no state here"));
     }
 
     private Path listenersFolder() {
-        return directory.resolve("listeners");
+        return setting.directory.resolve("listeners");
     }
 
     private <T> CompletableFuture<T> notLeader() {
@@ -447,7 +491,9 @@ final class EffectsMachine implements ShardMachine {
         @Override
         public CompletableFuture<Boolean> propose(byte[] entry) {
             Replica feeding = replica;
-            return feeding == null ? notLeader() : feeding.propose(entry).thenApply(answer -> answer.length > 0);
+            Loaded state = loaded;
+            boolean isPresent = state != null && state.files.equals(files);
+            return feeding == null || !isPresent ? notLeader() : feeding.propose(entry).thenApply(answer -> answer.length > 0);
         }
 
         @Override
@@ -458,6 +504,11 @@ final class EffectsMachine implements ShardMachine {
         @Override
         public long slotAllowance() {
             return slotAllowance;
+        }
+
+        @Override
+        public void findOlderIds(EventColumns events, int[] countedMinutes) {
+            EffectsMachine.this.findOlderIds(events, countedMinutes);
         }
 
         @Override

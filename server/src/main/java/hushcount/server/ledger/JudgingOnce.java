@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
+import hushcount.server.store.Scratch;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Worker;
@@ -35,8 +36,9 @@ final class JudgingOnce implements AutoCloseable {
         upkeep.start();
     }
 
-    EffectsMachine newMachine(Origin origin, int shard, Path directory, EffectsMachine.Surroundings surroundings) {
-        return new EffectsMachine(env, genesis, origin, shard, directory, surroundings, threads, limits);
+    EffectsMachine newMachine(Origin origin, int shard, Path directory, EffectsMachine.Surroundings surroundings, Scratch olderIds, long mostUndoBytes) {
+        var setting = new EffectsMachine.Setting(env, genesis, origin, shard, directory, surroundings, threads, limits);
+        return new UpgradingMachine(setting, olderIds, mostUndoBytes);
     }
 
     void filesGrew() {
@@ -52,7 +54,7 @@ final class JudgingOnce implements AutoCloseable {
             if (copy.machine instanceof EffectsMachine machine) {
                 machines.add(machine);
                 claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.isWarm(), machine.neededBytes()));
-                budgetBytes += machine.listenerBytes();
+                budgetBytes += machine.slotBytes();
             }
         }
         long[] allowances = SlotMemory.divide(budgetBytes, claims);

@@ -3,6 +3,7 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.legacy.LedgerFile;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ShardMachine {
-    private static final String IMAGE_FILE = "ledger";
-
     /** What the machine needs of its node. It holds its lock while it calls these. */
     interface Surroundings extends SnapshotRoom {
         void chunkAdded();
@@ -286,7 +285,7 @@ final class LedgerMachine implements ShardMachine {
         int day = firstKeptDay;
         return Minutes.day(origin.firstMinute()) < day
                 && (snapshot.isEmpty()
-                        || LedgerFile.standingIn(stateFile(snapshot.get())).firstKeptDay() < day);
+                        || LedgerFile.standingIn(LedgerFile.in(snapshot.get())).firstKeptDay() < day);
     }
 
     /** The outbox stays, since its rows are committed and counters may still need them. */
@@ -363,7 +362,7 @@ final class LedgerMachine implements ShardMachine {
     @Override
     public boolean mayLoad(Optional<Path> snapshot) throws IOException {
         // If the file is missing, the restore finds the damage.
-        Optional<Path> file = snapshot.map(LedgerMachine::stateFile).filter(Files::exists);
+        Optional<Path> file = snapshot.map(LedgerFile::in).filter(Files::exists);
         long archived = file.isPresent() ? ArchivedBytes.read(snapshot.orElseThrow()) : 0;
         long bytes = file.isPresent() ? Math.max(0, Files.size(file.get()) - archived) : 0;
         if (putOffBytes == 0) {
@@ -468,18 +467,13 @@ final class LedgerMachine implements ShardMachine {
     }
 
     private Ledger load(Path snapshot) throws IOException {
-        Path file = stateFile(snapshot);
-        Optional<Ledger> inMemory = file.endsWith(Seed.FILE) ? surroundings.claimFirstState(shard) : Optional.empty();
+        Path file = LedgerFile.in(snapshot);
+        Optional<Ledger> inMemory = file.endsWith(LedgerFile.SEED) ? surroundings.claimFirstState(shard) : Optional.empty();
         return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, file);
     }
 
-    private static Path stateFile(Path snapshot) {
-        Path seed = snapshot.resolve(Seed.FILE);
-        return Files.exists(seed) ? seed : snapshot.resolve(IMAGE_FILE);
-    }
-
     private void write(Image image, Path snapshot) throws IOException {
-        try (var out = new LedgerFile(snapshot.resolve(IMAGE_FILE))) {
+        try (var out = new LedgerFile(snapshot.resolve(LedgerFile.IMAGE))) {
             for (byte[] piece = next(image); piece != null; piece = next(image)) {
                 out.add(piece);
             }

@@ -110,7 +110,7 @@ public final class LedgerService implements AutoCloseable {
         replicas = new LedgerReplicas(
                 env,
                 (origin, shard, folder) -> once.isPresent()
-                        ? once.get().newMachine(origin, shard, folder, surroundings)
+                        ? once.get().newMachine(origin, shard, folder, surroundings, ids, mostUndoBytes())
                         : new LedgerMachine(env, genesis, origin, shard, folder, ids, surroundings, mostUndoBytes()),
                 peers.self(),
                 fitness,

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.legacy.LedgerFile;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Twin;
 import hushcount.server.store.Directories;
@@ -9,8 +10,6 @@ import java.nio.file.Path;
 
 /** A child's first state in the making: a twin of the parent's upper half, and a snapshot with the twin's records. */
 final class Seed implements AutoCloseable {
-    static final String FILE = "seed";
-
     private final Twin twin;
     private final Path snapshot;
     private final LedgerFile out;
@@ -20,7 +19,7 @@ final class Seed implements AutoCloseable {
         this.twin = twin;
         this.snapshot = snapshot;
         try {
-            out = new LedgerFile(Files.createDirectories(snapshot).resolve(FILE));
+            out = new LedgerFile(Files.createDirectories(snapshot).resolve(LedgerFile.SEED));
         } catch (IOException | RuntimeException e) {
             twin.close();
             throw e;

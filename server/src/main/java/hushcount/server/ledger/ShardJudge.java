@@ -13,6 +13,7 @@ import hushcount.server.ledger.protocol.Request;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.view.ClockOffset;
+import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.util.List;
@@ -34,6 +35,8 @@ final class ShardJudge {
         int firstKeptDay();
 
         long slotAllowance();
+
+        void findOlderIds(EventColumns events, int[] countedMinutes);
 
         /** The state must be loaded again. */
         void failed(IOException cause);
@@ -168,6 +171,11 @@ final class ShardJudge {
         @Override
         public long slotAllowance() {
             return owner.slotAllowance();
+        }
+
+        @Override
+        public void findOlderIds(EventColumns events, int[] countedMinutes) {
+            owner.findOlderIds(events, countedMinutes);
         }
 
         @Override

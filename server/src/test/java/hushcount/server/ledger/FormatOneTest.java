@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.ledger.legacy.LedgerFile;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;

@@ -13,6 +13,7 @@ import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.legacy.LedgerFile;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
@@ -162,7 +163,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             long expected = loadBytes;
             child.restore(root.resolve("seed"));
             assertThat(expected).isBetween(1L, child.listenerBytes());
-            assertThat(Files.size(root.resolve("seed").resolve(Seed.FILE)))
+            assertThat(Files.size(root.resolve("seed").resolve(LedgerFile.SEED)))
                     .isGreaterThan(expected + 2L * events.size());
             int upper =
                     (int) events.stream().filter(event -> isUpper(event.user())).count();

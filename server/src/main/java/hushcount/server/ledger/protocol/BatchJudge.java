@@ -39,18 +39,21 @@ final class BatchJudge {
         }
     }
 
+    private final Host host;
     private final EventColumns events = new EventColumns(CAPACITY);
     private final BlockKeys keys;
     private final BlockRows rows;
     private final List<Book> books = new ArrayList<>();
     private final boolean[] mayHaveId = new boolean[CAPACITY];
     private final byte[] codes = new byte[CAPACITY];
+    /** First the minutes in which an older format counted the events, and then those of their verdicts. */
     private final int[] minutes = new int[CAPACITY];
     private Kept[] kept = {};
     /** Takes the rows of the event that is being judged. */
     private Draft.@Nullable Day part;
 
-    BatchJudge(Genesis.HashKey countKey) {
+    BatchJudge(Genesis.HashKey countKey, Host host) {
+        this.host = host;
         keys = new BlockKeys(countKey, events);
         rows = new BlockRows(
                 countKey,
@@ -100,6 +103,7 @@ final class BatchJudge {
         for (EventBatch.Cursor cursor = batch.cursor(); cursor.fill(events, range); ) {
             keys.copy(cursor.array());
             prepareBlock(today);
+            host.findOlderIds(events, minutes);
             for (int event = 0; event < events.size(); event++) {
                 codes[event] = judge(event, firstEvent + events.indexes[event], pass, epoch.draft(), now, today)
                         .code();
@@ -137,6 +141,9 @@ final class BatchJudge {
     }
 
     private Verdict judge(int event, int numberInPass, Pass pass, Draft draft, Standing now, Book today) {
+        if (minutes[event] >= 0 && Minutes.day(minutes[event]) >= now.firstKeptDay()) {
+            return Verdict.DUPLICATE;
+        }
         long millis = events.timesMillis[event];
         int minute = now.minuteFor(millis);
         Slot slot = null;

@@ -57,8 +57,21 @@ public final class Committed {
 
     public static Committed decode(Genesis genesis, byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new Committed(
-                genesis, Position.readFrom(in), Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
+        return readFrom(genesis, Position.readFrom(in), in);
+    }
+
+    /** Goes on from a ledger of an older format, whose standing, outflow and fence the bytes hold. */
+    public static Committed takingOver(Genesis genesis, byte[] handover) {
+        return readFrom(genesis, Position.START, new ByteReader(handover));
+    }
+
+    private static Committed readFrom(Genesis genesis, Position position, ByteReader in) {
+        return new Committed(genesis, position, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
+    }
+
+    /** Whether it is as {@link #empty} made it. */
+    public boolean isBlank() {
+        return position.equals(Position.START) && standing.timeMillis() == 0;
     }
 
     /** The file that holds these bytes carries their version. */

@@ -1,8 +1,10 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.wire.EventColumns;
 import java.io.IOException;
 
-/** What {@link Judging} needs of its node. It calls these on the judging thread, and none may block or call back at once. */
+/** What {@link Judging} needs of its node. It calls these on the judging thread, and none may call back at once.
+ * Only {@link #findOlderIds} may wait for a disk, and only in the first hour after an upgrade's midnight. */
 public interface Host {
     /** Work that waits for a disk. */
     interface Task {
@@ -34,6 +36,9 @@ public interface Host {
 
     /** The bytes that open slots may take. A leader exceeds this only as far as it must to open one listener's slots. */
     long slotAllowance();
+
+    /** Sets the minute in which a ledger of an older format counted each event's id, or else a negative number. */
+    void findOlderIds(EventColumns events, int[] countedMinutes);
 
     /** Secret from producers. */
     long randomLong();

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param stamps the try numbers of the batches that were put to the fence, in their order
  */
 public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps, List<DayPart> days) {
-    /** Versions 1 and 2 are {@link hushcount.server.ledger.state.Entry}'s, which hold events that are yet to be judged. */
+    /** Entries of versions 1, 2 and 4 hold events that are yet to be judged. */
     private static final int VERSION = 3;
 
     private static final int USUAL_HEAD_BYTES = 64;
@@ -51,6 +51,11 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
             out.writeRaw(part.effects.bytes(), part.effects.offset(), part.effects.count() * part.effects.size());
         }
         return out.toByteArray();
+    }
+
+    /** Whether the bytes are such an entry, and not one of an older kind. */
+    public static boolean isOne(byte[] bytes) {
+        return bytes[0] == VERSION;
     }
 
     /** The rows and effects are views of the array. */

@@ -54,7 +54,7 @@ public final class Judging {
         this.limits = limits;
         this.recent = new Recent(first);
         this.slots = new OpenSlots(host, recent, this::step);
-        this.judge = new BatchJudge(countKey);
+        this.judge = new BatchJudge(countKey, host);
     }
 
     /** The memory of the slots that are open or being opened. */

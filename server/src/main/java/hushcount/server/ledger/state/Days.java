@@ -25,6 +25,11 @@ final class Days {
         this.salt = salt;
     }
 
+    /** The latest day with a table; 0 if there is none. */
+    int last() {
+        return Arrays.stream(days).mapToInt(Day::number).max().orElse(0);
+    }
+
     int size() {
         return days.length;
     }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
@@ -12,6 +13,7 @@ import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
+import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +173,39 @@ public final class Ledger implements AutoCloseable {
         days.forgetBefore(day);
     }
 
+    public boolean hasDays() {
+        return days.size() > 0;
+    }
+
+    /** Whether a day that it has a table for can still take events. */
+    public boolean hasOpenDay() {
+        return days.last() >= Minutes.day(standing.openMinute());
+    }
+
+    /** Its standing, outflow and fence. */
+    public byte[] withoutListeners() {
+        ByteWriter out = new ByteWriter();
+        standing.writeTo(out);
+        outflow.writeTo(out);
+        fence.writeTo(out);
+        return out.toByteArray();
+    }
+
+    /** Sets the minute in which each event's id was counted, or else a negative number. The listeners must be this shard's. */
+    public void findCounted(EventColumns events, int[] minutes) {
+        judge.findCounted(events, minutes);
+    }
+
     public Effects apply(Entry entry) {
+        return apply(entry, Integer.MAX_VALUE);
+    }
+
+    /** Events of a later day than it has a table for are left at {@code retry}. */
+    public Effects applyWithoutNewDays(Entry entry) {
+        return apply(entry, days.last());
+    }
+
+    private Effects apply(Entry entry, int lastDay) {
         Standing before = standing;
         standing = before.after(entry.rules(), entry.timeMillis());
         // Refused events are in the log too, though they leave nothing in a table.
@@ -187,7 +221,7 @@ public final class Ledger implements AutoCloseable {
         }
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
-            verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch) : new Verdicts(batch.count()));
+            verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch, lastDay) : new Verdicts(batch.count()));
         }
         return new Effects(verdicts, outflow.drain(), split, forgotDay, judge.takeLackedRoom());
     }

@@ -9,11 +9,13 @@ import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
+import hushcount.wire.EventColumns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -164,6 +166,11 @@ final class SimulatedCopy implements AutoCloseable {
         @Override
         public long slotAllowance() {
             return allowance;
+        }
+
+        @Override
+        public void findOlderIds(EventColumns events, int[] countedMinutes) {
+            Arrays.fill(countedMinutes, -1);
         }
 
         @Override

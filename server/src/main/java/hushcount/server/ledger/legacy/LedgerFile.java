@@ -1,4 +1,4 @@
-package hushcount.server.ledger;
+package hushcount.server.ledger.legacy;
 
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Ledger;
@@ -11,10 +11,14 @@ import hushcount.server.store.Manifest;
 import hushcount.server.store.Scratch;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The file of a snapshot or a {@link Seed}: the records from which a {@link Rebuild} makes a ledger. */
-final class LedgerFile implements AutoCloseable {
+/** The file of a snapshot or a child's seed: the records from which a {@link Rebuild} makes a ledger. */
+public final class LedgerFile implements AutoCloseable {
+    public static final String IMAGE = "ledger";
+    public static final String SEED = "seed";
+
     private static final FileFormat FORMAT = new FileFormat("HCLI", 4);
     private static final FileFormat IN_FORMAT_ONE = new FileFormat("HCLI", 3);
 
@@ -22,12 +26,18 @@ final class LedgerFile implements AutoCloseable {
     private final ChecksummedOutput out;
 
     /** Begins to write it. */
-    LedgerFile(Path file) throws IOException {
+    public LedgerFile(Path file) throws IOException {
         this.file = file;
         this.out = new ChecksummedOutput(file, FORMAT);
     }
 
-    static Ledger read(Genesis genesis, Scratch scratch, Path file) throws IOException {
+    /** Where a snapshot has this file, if it has one. */
+    public static Path in(Path snapshot) {
+        Path seed = snapshot.resolve(SEED);
+        return Files.exists(seed) ? seed : snapshot.resolve(IMAGE);
+    }
+
+    public static Ledger read(Genesis genesis, Scratch scratch, Path file) throws IOException {
         FileFormat format = formatOf(file);
         try (var in = new ChecksummedInput(file, format);
                 var rebuild = new Rebuild(genesis, scratch, format.equals(IN_FORMAT_ONE))) {
@@ -39,7 +49,7 @@ final class LedgerFile implements AutoCloseable {
     }
 
     /** Reads only the first record. A seed's is its parent's, from shortly before the split. */
-    static Standing standingIn(Path file) throws IOException {
+    public static Standing standingIn(Path file) throws IOException {
         try (var in = new ChecksummedInput(file, formatOf(file))) {
             return Standing.readFrom(new ByteReader(in.readSized()));
         }
@@ -49,12 +59,12 @@ final class LedgerFile implements AutoCloseable {
         return ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE) ? IN_FORMAT_ONE : FORMAT;
     }
 
-    void add(byte[] record) throws IOException {
+    public void add(byte[] record) throws IOException {
         out.writeSized(record);
     }
 
     /** Whoever adopts the snapshot syncs it. */
-    void commit() throws IOException {
+    public void commit() throws IOException {
         out.commitUnsynced();
         Manifest.vouch(file, out.checksum());
     }

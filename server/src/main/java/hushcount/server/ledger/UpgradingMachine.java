@@ -1,0 +1,202 @@
+package hushcount.server.ledger;
+
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.legacy.OlderLedger;
+import hushcount.server.ledger.protocol.Committed;
+import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.NotLeaderException;
+import hushcount.server.raft.Replica;
+import hushcount.server.store.Scratch;
+import hushcount.server.view.Origin;
+import hushcount.wire.EventColumns;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one seam to the older stored formats. While a shard has a day of theirs, an {@link OlderLedger} judges in this machine's
+ * place. It then hands over, and is only asked for ids until its days pass the horizon. Without one, this class adds nothing.
+ */
+final class UpgradingMachine extends EffectsMachine {
+    private final Scratch scratch;
+    private final long mostUndoBytes;
+    private volatile @Nullable OlderLedger older;
+
+    /**
+     * @param scratch takes the older ledger's archived ids
+     * @param mostUndoBytes the heap that its events may take while a snapshot is being written
+     */
+    UpgradingMachine(Setting setting, Scratch scratch, long mostUndoBytes) {
+        super(setting);
+        this.scratch = scratch;
+        this.mostUndoBytes = mostUndoBytes;
+    }
+
+    @Override
+    public Proposer.Log logOn(Replica replica) {
+        Proposer.Log judgingFirst = super.logOn(replica);
+        return entry -> olderJudge() == null
+                ? judgingFirst.add(entry)
+                : replica.propose(OlderLedger.encode(entry)).thenApply(answer -> verdictsIn(answer, entry));
+    }
+
+    @Override
+    public long listenerBytes() {
+        return super.listenerBytes() + olderBytes();
+    }
+
+    @Override
+    public long neededBytes() {
+        return super.neededBytes() + olderBytes();
+    }
+
+    @Override
+    public long imageBytes() {
+        OlderLedger present = older;
+        return super.imageBytes() + (present == null ? 0 : present.imageBytes());
+    }
+
+    @Override
+    public boolean keepsStateInFiles() {
+        return older == null;
+    }
+
+    @Override
+    public byte[] apply(long index, byte[] entry) throws IOException {
+        if (JudgedEntry.isOne(entry)) {
+            // A leader that proposed this has applied the handover, and so has every copy that gets here.
+            byte[] answer = super.apply(index, entry);
+            forgetOlderDays();
+            return answer;
+        }
+        if (isBlank() && !OlderLedger.isFinishing(entry)) {
+            close();
+            Origin.Shard first = setting.firstShard().orElseThrow();
+            begin(OlderLedger.empty(setting.genesis(), scratch, setting.origin(), first, mostUndoBytes), null);
+        }
+        OlderLedger judge = olderJudge();
+        return judge == null ? NOT_APPLIED : applyOlder(judge, entry);
+    }
+
+    @Override
+    public Remainder snapshot(Path snapshot) throws IOException {
+        OlderLedger present = older;
+        if (present == null) {
+            return super.snapshot(snapshot);
+        }
+        Remainder rest = isLoaded() ? super.snapshot(snapshot) : linkOutbox(snapshot);
+        OlderLedger.Writing image = present.snapshot(snapshot);
+        return () -> {
+            try {
+                image.write();
+            } finally {
+                rest.write();
+            }
+        };
+    }
+
+    @Override
+    public void restore(Path snapshot) throws IOException {
+        close();
+        OlderLedger found = OlderLedger.isIn(snapshot)
+                ? OlderLedger.read(setting.genesis(), scratch, snapshot, mostUndoBytes)
+                : null;
+        if (found != null && !isIn(snapshot)) {
+            begin(found, snapshot);
+        } else {
+            older = found;
+            load(snapshot);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        // First, so that no judge which finds the older ids gone can still get an entry proposed.
+        super.close();
+        dropOlder();
+    }
+
+    @Override
+    void findOlderIds(EventColumns events, int[] countedMinutes) {
+        OlderLedger present = older;
+        if (present == null) {
+            Arrays.fill(countedMinutes, -1);
+        } else {
+            present.findCounted(events, countedMinutes);
+        }
+    }
+
+    /** The child gets the older ids of all the parent's listeners, which does no harm for the hour that they last. */
+    @Override
+    void addToSeed(Path seed) throws IOException {
+        OlderLedger present = older;
+        if (present != null) {
+            present.snapshot(seed).write();
+        }
+    }
+
+    /** Null unless it still judges. */
+    private @Nullable OlderLedger olderJudge() {
+        return isLoaded() ? null : older;
+    }
+
+    private long olderBytes() {
+        OlderLedger present = older;
+        return present == null ? 0 : present.listenerBytes();
+    }
+
+    private void begin(OlderLedger judge, @Nullable Path snapshot) throws IOException {
+        older = judge;
+        outbox().restart(judge.end(), snapshot);
+        publish(judge.standing(), judge.fenceFloor());
+    }
+
+    private byte[] applyOlder(OlderLedger judge, byte[] entry) throws IOException {
+        Ledger.Effects effects = judge.apply(entry);
+        try (Ledger.Split split = effects.split()) {
+            handOn(effects.chunks(), judge.standing(), judge.fenceFloor());
+            if (split != null) {
+                Path seed = newSeed();
+                judge.write(split.image(), seed);
+                setting.surroundings().childBorn(split.child(), seed);
+            }
+        }
+        if (effects.forgotDay() || effects.split() != null) {
+            setting.surroundings().listenersDropped(setting.shard());
+        }
+        if (OlderLedger.isFinishing(entry) && !judge.hasOpenDay()) {
+            takeOver(Committed.takingOver(setting.genesis(), judge.handOver()));
+            forgetOlderDays();
+        }
+        return Entry.encodeAnswer(effects.verdicts());
+    }
+
+    /** Goes by the committed horizon alone, which no leader's lags behind. So an id is never unknown while its event is not late. */
+    private void forgetOlderDays() {
+        OlderLedger present = older;
+        Standing now = standing();
+        if (present != null && now != null && !present.forgetBefore(now.firstKeptDay())) {
+            dropOlder();
+        }
+    }
+
+    private void dropOlder() {
+        Optional.ofNullable(older).ifPresent(OlderLedger::close);
+        older = null;
+    }
+
+    /** An entry that came after the handover was not applied. */
+    private List<Verdicts> verdictsIn(byte[] answer, Entry entry) {
+        if (answer.length == 0 && !entry.batches().isEmpty()) {
+            throw new NotLeaderException(setting.shard(), Optional.empty());
+        }
+        return Entry.decodeAnswer(answer);
+    }
+}

@@ -1,0 +1,205 @@
+package hushcount.server.ledger.legacy;
+
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Image;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.store.Scratch;
+import hushcount.server.view.Origin;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.EventColumns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's state in an older format. It is thread-safe, and has two stages.
+ *
+ * <ol>
+ *   <li>It judges. The log holds events, in entries of the older program and then in those of {@link #encode}. The latter begin
+ *       no new day here, so an event that is early for a later day gets {@code retry} until that day has come.
+ *   <li>Once such an entry leaves it without a day that can still take events, it {@linkplain #handOver hands over}. Every copy
+ *       does so at the same entry. From then on it only answers which ids it has counted.
+ * </ol>
+ */
+public final class OlderLedger implements AutoCloseable {
+    /** The first byte of an entry that this program logs for it. */
+    private static final int FINISHING_ENTRY = 4;
+
+    /** What is left of a snapshot to write, on another thread. */
+    public interface Writing {
+        void write() throws IOException;
+    }
+
+    private final Ledger ledger;
+    private final long mostUndoBytes;
+    /** Fair, so that entries and the pieces of a snapshot take turns. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    private final Condition imageMoved = lock.newCondition();
+    private @Nullable Image unfinished;
+    private boolean closed;
+    private volatile long listenerBytes;
+    private volatile long imageBytes;
+
+    /** @param mostUndoBytes the heap that events may take while a snapshot is being written */
+    private OlderLedger(Ledger ledger, long mostUndoBytes) {
+        this.ledger = ledger;
+        this.mostUndoBytes = mostUndoBytes;
+        measure();
+    }
+
+    /** For a log of an older format that no snapshot has shortened. */
+    public static OlderLedger empty(
+            Genesis genesis, Scratch scratch, Origin origin, Origin.Shard shard, long mostUndoBytes) {
+        return new OlderLedger(Ledger.empty(genesis, scratch, origin, shard), mostUndoBytes);
+    }
+
+    public static boolean isIn(Path snapshot) {
+        return Files.exists(LedgerFile.in(snapshot));
+    }
+
+    public static OlderLedger read(Genesis genesis, Scratch scratch, Path snapshot, long mostUndoBytes)
+            throws IOException {
+        return new OlderLedger(LedgerFile.read(genesis, scratch, LedgerFile.in(snapshot)), mostUndoBytes);
+    }
+
+    public static byte[] encode(Entry entry) {
+        return new ByteWriter().writeByte(FINISHING_ENTRY).writeRaw(entry.encode()).toByteArray();
+    }
+
+    /** Whether {@link #encode} made it. */
+    public static boolean isFinishing(byte[] entry) {
+        return entry[0] == FINISHING_ENTRY;
+    }
+
+    public long listenerBytes() {
+        return listenerBytes;
+    }
+
+    public long imageBytes() {
+        return imageBytes;
+    }
+
+    public Standing standing() {
+        return locked(ledger::standing);
+    }
+
+    public long fenceFloor() {
+        return locked(ledger::fenceFloor);
+    }
+
+    public Cursor end() {
+        return locked(ledger::end);
+    }
+
+    /** The caller closes the split, if there is one. */
+    public Ledger.Effects apply(byte[] entry) {
+        return locked(() -> {
+            while (unfinished != null && unfinished.isOvertaken(mostUndoBytes, 0)) {
+                imageMoved.awaitUninterruptibly();
+            }
+            Ledger.Effects effects = isFinishing(entry)
+                    ? ledger.applyWithoutNewDays(Entry.decode(Arrays.copyOfRange(entry, 1, entry.length)))
+                    : ledger.apply(Entry.decode(entry));
+            measure();
+            return effects;
+        });
+    }
+
+    /** Whether some day of its tables can still take events. */
+    public boolean hasOpenDay() {
+        return locked(ledger::hasOpenDay);
+    }
+
+    /** Its standing, its rows that are in no chunk yet, and its fence. */
+    public byte[] handOver() {
+        return locked(ledger::withoutListeners);
+    }
+
+    /** Sets the minute in which each event's id was counted, or else a negative number. It may wait for the disk. */
+    public void findCounted(EventColumns events, int[] minutes) {
+        var _ = locked(() -> {
+            if (closed) {
+                Arrays.fill(minutes, -1);
+            } else {
+                ledger.findCounted(events, minutes);
+            }
+            return minutes;
+        });
+    }
+
+    /** For after the handover. Returns whether any ids are left. */
+    public boolean forgetBefore(int day) {
+        return locked(() -> {
+            ledger.forgetBefore(day);
+            measure();
+            return ledger.hasDays();
+        });
+    }
+
+    /** Captures the present state. Entries may be applied while it is written. */
+    public Writing snapshot(Path snapshot) {
+        Image image = locked(() -> {
+            unfinished = ledger.image();
+            return unfinished;
+        });
+        return () -> write(image, snapshot);
+    }
+
+    /** Writes an image of this ledger, such as a split's, and closes it. */
+    public void write(Image image, Path snapshot) throws IOException {
+        try (var out = new LedgerFile(LedgerFile.in(snapshot))) {
+            for (byte[] piece = next(image); piece != null; piece = next(image)) {
+                out.add(piece);
+            }
+            out.commit();
+        } finally {
+            var _ = locked(() -> {
+                image.close();
+                imageMoved.signalAll();
+                return image;
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        var _ = locked(() -> {
+            closed = true;
+            ledger.close();
+            return closed;
+        });
+    }
+
+    private byte @Nullable [] next(Image image) {
+        lock.lock();
+        try {
+            imageMoved.signalAll();
+            return image.next();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void measure() {
+        listenerBytes = ledger.listenerBytes();
+        imageBytes = listenerBytes - ledger.heldArchiveBytes() + ledger.archivedBytes();
+    }
+
+    private <T> T locked(Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+}
