@@ -9,6 +9,7 @@ import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.server.shuffle.outbox.Chunk;
@@ -16,6 +17,7 @@ import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * to the outbox. A snapshot is the small {@link Committed} state and hard links to those files, so loading reads next to
  * nothing, and slots are opened afterwards as they are needed.
  */
-sealed class EffectsMachine implements ShardMachine permits UpgradingMachine {
+sealed class EffectsMachine implements ShardMachine, ErasableEntries permits UpgradingMachine {
     private static final String STATE_FILE = "committed";
     private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
     private static final byte[] APPLIED = {1};
@@ -166,6 +168,10 @@ sealed class EffectsMachine implements ShardMachine permits UpgradingMachine {
         return state == null ? 0 : state.judge.slotBytes();
     }
 
+    int firstKeptDay() {
+        return firstKeptDay.get();
+    }
+
     boolean isWarm() {
         return slotAllowance > 0;
     }
@@ -244,6 +250,15 @@ sealed class EffectsMachine implements ShardMachine permits UpgradingMachine {
         } finally {
             lock.unlock();
         }
+    }
+
+    @Override
+    public List<Part> erasablePartsOf(byte[] entry) {
+        return !JudgedEntry.isOne(entry)
+                ? List.of()
+                : JudgedEntry.decode(entry).days().stream()
+                        .map(part -> new Part(part.day(), part.effects().offset(), part.effectBytes()))
+                        .toList();
     }
 
     @Override
@@ -328,7 +343,7 @@ sealed class EffectsMachine implements ShardMachine permits UpgradingMachine {
                 state.files.close();
             }
             outbox.close();
-            ShardFiles.discard(setting.directory);
+            DayKeys.discard(setting.directory);
         } finally {
             lock.unlock();
         }
@@ -419,6 +434,10 @@ sealed class EffectsMachine implements ShardMachine permits UpgradingMachine {
     /** The rows go first, since a release waits for a seal. */
     private void handOn(Loaded state, Committed.Outcome outcome) throws IOException {
         handOn(outcome.chunks(), state.committed.standing(), state.committed.fenceFloor());
+        if (outcome.firstWholeDay() > 0) {
+            keepFrom(outcome.firstWholeDay());
+            state.files.eraseBefore(outcome.firstWholeDay());
+        }
         if (outcome.child() != null) {
             splitOff(state, outcome.child());
         }

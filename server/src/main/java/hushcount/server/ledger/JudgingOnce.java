@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
+import hushcount.server.raft.RaftHost;
 import hushcount.server.store.Scratch;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
@@ -12,11 +13,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a node's {@link EffectsMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class JudgingOnce implements AutoCloseable {
     /** New effects wake the upkeep. This is for files that a snapshot or a finished read has left to it. */
     private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+    /** A key in a folder that was being renamed or copied in is found the next time. */
+    private static final Duration SWEEP_GAP = Duration.ofMinutes(1);
 
     private final Environment env;
     private final Genesis genesis;
@@ -24,9 +29,13 @@ final class JudgingOnce implements AutoCloseable {
     private final Collection<Copy> copies;
     private final JudgingThreads threads;
     private final Worker upkeep;
+    private final RaftHost raft;
+    private int sweptDay;
+    private long sweptNanos;
 
     /** Starts at once. The collection is a live view. */
-    JudgingOnce(Environment env, Genesis genesis, LedgerLimits limits, Collection<Copy> copies) {
+    JudgingOnce(Environment env, Genesis genesis, LedgerLimits limits, RaftHost raft, Collection<Copy> copies) {
+        this.raft = raft;
         this.env = env;
         this.genesis = genesis;
         this.limits = limits;
@@ -70,6 +79,20 @@ final class JudgingOnce implements AutoCloseable {
         threads.close();
     }
 
+    /** Erases in Raft's logs and snapshots, also of replicas that have no leader or do not run. Each machine knows of it first. */
+    private void destroyOldKeys() throws IOException {
+        int day = copies.stream()
+                .flatMap(copy -> copy.machine instanceof EffectsMachine machine ? Stream.of(machine) : Stream.empty())
+                .mapToInt(EffectsMachine::firstKeptDay)
+                .min()
+                .orElse(0);
+        if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
+            raft.destroyKeysBefore(day);
+            sweptDay = day;
+            sweptNanos = env.nanoTime();
+        }
+    }
+
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
     private Duration tendFiles() throws IOException {
         boolean mayBeMore = false;
@@ -81,6 +104,7 @@ final class JudgingOnce implements AutoCloseable {
                 failure = e;
             }
         }
+        destroyOldKeys();
         if (failure != null && !mayBeMore) {
             throw failure;
         }

@@ -4,6 +4,7 @@ import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.legacy.OlderLedger;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
@@ -42,7 +43,7 @@ final class UpgradingMachine extends EffectsMachine {
     @Override
     public Proposer.Log logOn(Replica replica) {
         Proposer.Log judgingFirst = super.logOn(replica);
-        return entry -> olderJudge() == null
+        return entry -> olderJudge() == null && !beginsOlderDay(entry.rules())
                 ? judgingFirst.add(entry)
                 : replica.propose(OlderLedger.encode(entry)).thenApply(answer -> verdictsIn(answer, entry));
     }
@@ -76,7 +77,7 @@ final class UpgradingMachine extends EffectsMachine {
             forgetOlderDays();
             return answer;
         }
-        if (isBlank() && !OlderLedger.isFinishing(entry)) {
+        if (isBlank()) {
             close();
             Origin.Shard first = setting.firstShard().orElseThrow();
             begin(OlderLedger.empty(setting.genesis(), scratch, setting.origin(), first, mostUndoBytes), null);
@@ -140,6 +141,12 @@ final class UpgradingMachine extends EffectsMachine {
         if (present != null) {
             present.snapshot(seed).write();
         }
+    }
+
+    /** An older program may have planned a day, and stopped before this shard had logged anything. */
+    private boolean beginsOlderDay(List<DayRules> news) {
+        Standing now = standing();
+        return now != null && now.timeMillis() == 0 && news.stream().anyMatch(DayRules::needOlderTables);
     }
 
     /** Null unless it still judges. */

@@ -39,6 +39,9 @@ public interface RaftHost extends AutoCloseable {
     /** The same, and deletes its files. */
     void remove(long groupId) throws IOException;
 
+    /** Destroys earlier days' keys in every log and snapshot here, whether its replica runs or not. See {@link ErasableEntries}. */
+    void destroyKeysBefore(int day) throws IOException;
+
     /** The groups that have files here, open or not. */
     Set<Long> storedGroups() throws IOException;
 

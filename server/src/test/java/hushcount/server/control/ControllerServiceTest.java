@@ -138,6 +138,9 @@ class ControllerServiceTest {
         public void remove(long groupId) {}
 
         @Override
+        public void destroyKeysBefore(int day) {}
+
+        @Override
         public Set<Long> storedGroups() {
             return Set.of();
         }

@@ -12,6 +12,7 @@ import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.SnapshotFetcher;
 import hushcount.server.raft.log.StoredReplica;
 import hushcount.server.raft.standing.GroupView;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.SimulatedProcess;
 import hushcount.wire.ByteReader;
@@ -121,6 +122,11 @@ public final class ModelHost implements RaftHost {
     public void remove(long groupId) throws IOException {
         stop(groupId);
         files(groupId).delete();
+    }
+
+    @Override
+    public void destroyKeysBefore(int day) throws IOException {
+        DayKeys.destroyBefore(directory, day);
     }
 
     @Override

@@ -31,8 +31,12 @@ public final class Committed {
     /** A shard that a seal has split off. It takes the listeners in its range as they were before the entry's effects. */
     public record Child(int shard, Committed state) {}
 
-    /** All that an entry leads to. */
-    public record Outcome(List<Chunk> chunks, @Nullable Child child, List<DayEffects> effects) {}
+    /**
+     * All that an entry leads to.
+     *
+     * @param firstWholeDay earlier days' effects were erased in the log, so the copy must erase the rest of them before it goes on
+     */
+    public record Outcome(List<Chunk> chunks, @Nullable Child child, List<DayEffects> effects, int firstWholeDay) {}
 
     private final Genesis genesis;
     private final Outflow outflow;
@@ -116,14 +120,19 @@ public final class Committed {
         Child child = advance(entry.advance());
         entry.stamps().forEach(fence::admit);
         List<DayEffects> effects = new ArrayList<>();
+        int firstWholeDay = 0;
         for (JudgedEntry.DayPart part : entry.days()) {
             Calibration calibration = standing.rulesOf(part.day())
                     .map(DayRules::calibration)
                     .orElseThrow(() -> new MismatchException("it has events of a day without rules"));
             rows.pass(part, EffectLayout.of(calibration), outflow);
-            effects.add(new DayEffects(part.day(), calibration, part.effects()));
+            if (part.isErased()) {
+                firstWholeDay = Math.max(firstWholeDay, part.day() + 1);
+            } else {
+                effects.add(new DayEffects(part.day(), calibration, part.effects()));
+            }
         }
-        return Optional.of(new Outcome(outflow.drain(), child, effects));
+        return Optional.of(new Outcome(outflow.drain(), child, effects, firstWholeDay));
     }
 
     private @Nullable Child advance(Advance advance) {

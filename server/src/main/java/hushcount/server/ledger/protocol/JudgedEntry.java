@@ -6,6 +6,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +30,19 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
 
     /** What the entry's events add to one day. */
     public record DayPart(int day, Rows rows, Effects effects) {
+        /** A log gives zeros for effects whose key it has destroyed. No real effect is all zeros, since it has charged or tallied. */
+        boolean isErased() {
+            int from = effects.offset();
+            return effects.count() > 0
+                    && IntStream.range(from, from + effects.size()).allMatch(at -> effects.bytes()[at] == 0);
+        }
+
+        public int effectBytes() {
+            return effects.count() * effects.size();
+        }
+
         int bytes() {
-            return rows.length() + effects.count() * effects.size();
+            return rows.length() + effectBytes();
         }
     }
 
@@ -48,7 +60,7 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
             out.writeBytes(part.rows.bytes(), part.rows.offset(), part.rows.length());
         }
         for (DayPart part : days) {
-            out.writeRaw(part.effects.bytes(), part.effects.offset(), part.effects.count() * part.effects.size());
+            out.writeRaw(part.effects.bytes(), part.effects.offset(), part.effectBytes());
         }
         return out.toByteArray();
     }

@@ -88,8 +88,10 @@ public final class Judging {
         }
         if (epoch == null) {
             for (JudgedEntry.DayPart part : entry.days()) {
-                slots.replay(part.day(), part.effects());
-                recent.add(position, part.day(), part.effects(), new IdIndex(), 0);
+                if (!part.isErased()) {
+                    slots.replay(part.day(), part.effects());
+                    recent.add(position, part.day(), part.effects(), new IdIndex(), 0);
+                }
             }
         }
         recent.committed(commit);

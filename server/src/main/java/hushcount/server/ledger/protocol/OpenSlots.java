@@ -272,7 +272,6 @@ final class OpenSlots {
             try {
                 for (int at = 0; at < wanted.size() && !replaced.isGone; at++) {
                     opened.add(from.reading.open(day.day, wanted.get(at).range()));
-                    opened.getLast().makeSearchable();
                 }
             } catch (IOException e) {
                 failure = e;

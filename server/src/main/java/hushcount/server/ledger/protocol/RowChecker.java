@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 
 /**
  * Takes an entry's rows to the outflow, and checks on the way that they are exactly the keys for which its effects charged
- * listeners. Copies do not judge, so without this a leader's fault could count an event that no cap has paid for.
+ * listeners. Copies do not judge, so without this a leader's fault could count an event that no cap has paid for. The
+ * rows of a day that was erased before this copy came to the entry go unchecked.
  */
 final class RowChecker {
     private static final int BLOCK = 256;
@@ -38,6 +39,7 @@ final class RowChecker {
     void pass(JudgedEntry.DayPart part, EffectLayout layout, Outflow outflow) {
         Rows rows = part.rows();
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
+        boolean isErased = part.isErased();
         effect = -1;
         owedKeys = 0;
         for (int minute = 0; in.hasRemaining(); ) {
@@ -50,10 +52,12 @@ final class RowChecker {
             }
             int count = readBlock(in);
             hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
-            matchBlock(part, layout, Minutes.ofDay(minute), count);
+            if (!isErased) {
+                matchBlock(part, layout, Minutes.ofDay(minute), count);
+            }
             outflow.addAll(minute, hashes, rows.bytes(), starts, lengths, IN_ORDER, count);
         }
-        if (turnToOwedKey(part.effects(), layout)) {
+        if (!isErased && turnToOwedKey(part.effects(), layout)) {
             throw new MismatchException("an event was charged, but has no row");
         }
     }

@@ -4,16 +4,14 @@ import static hushcount.server.ledger.table.EventBlock.CAPACITY;
 
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.table.EventBlock;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.SipHash;
 import hushcount.wire.SipLanes;
 
 /** The keys of a block's events, encoded and hashed. */
-final class BlockKeys {
+public final class BlockKeys {
     private final Genesis.HashKey countKey;
-    private final EventBlock block;
     private final EventColumns events;
     private final SipLanes hasher = new SipLanes(CAPACITY);
     /** Starts with a copy of the events. A main key is usually there already, but for its first byte. */
@@ -26,21 +24,25 @@ final class BlockKeys {
     private final int[][] lengths = new int[Parameters.MAX_KEYS][CAPACITY];
     private final long[][] hashes = new long[Parameters.MAX_KEYS][CAPACITY];
 
-    BlockKeys(Genesis.HashKey countKey, EventBlock block) {
+    public BlockKeys(Genesis.HashKey countKey, EventColumns events) {
         this.countKey = countKey;
-        this.block = block;
-        this.events = block.events;
+        this.events = events;
+    }
+
+    /** By key index, and then by event. */
+    public long[][] hashes() {
+        return hashes;
     }
 
     /** Takes the values of the block's new events from their batch. */
-    void copy(byte[] batch) {
+    public void copy(byte[] batch) {
         origin = events.valuesOffsets[0] - 1;
         bytes.clear();
         bytes.writeRaw(batch, origin, events.valuesEnds[events.size() - 1] - origin);
     }
 
-    /** Makes every event's keys, and tells the block of them. */
-    void make(CompiledDayRules book) {
+    /** Makes every event's keys. */
+    public void make(CompiledDayRules book) {
         int size = events.size();
         for (int key = 0; key < book.keyCount(); key++) {
             if (key == 0 && book.mainKeyIsAllValues()) {
@@ -49,17 +51,15 @@ final class BlockKeys {
                 encode(book, key, 0, size);
             }
             hasher.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]);
-            block.setKeys(key, hashes[key], 0, size);
         }
     }
 
     /** The same for one event of another day. */
-    void makeAnew(CompiledDayRules book, int event) {
+    public void makeAnew(CompiledDayRules book, int event) {
         for (int key = 0; key < book.keyCount(); key++) {
             encode(book, key, event, event + 1);
             hashes[key][event] = SipHash.hash64(
                     countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
-            block.setKeys(key, hashes[key], event, event + 1);
         }
     }
 
@@ -84,11 +84,15 @@ final class BlockKeys {
     }
 
     /** Counts one key of each of the listed events. */
-    void count(int key, int[] listed, int count, int minute, Outflow outflow) {
-        outflow.addAll(minute, hashes[key], bytes.array(), starts[key], lengths[key], listed, count);
+    void count(int key, int[] listed, int count, int minute, RowSink sink) {
+        sink.addAll(minute, hashes[key], bytes.array(), starts[key], lengths[key], listed, count);
     }
 
-    boolean isPreferred(int event, CompiledDayRules book) {
+    void count(int key, int event, int minute, RowSink sink) {
+        sink.add(minute, hashes[key][event], bytes.array(), starts[key][event], lengths[key][event]);
+    }
+
+    public boolean isPreferred(int event, CompiledDayRules book) {
         return !book.preferences.isEmpty()
                 && book.preferences.contains(bytes.array(), starts[0][event], lengths[0][event]);
     }

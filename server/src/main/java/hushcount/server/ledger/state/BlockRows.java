@@ -20,12 +20,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Notes what a block's events add to their keys and to the reserved ones, and then adds it to the outflow.
+ * Notes what a block's events add to their keys and to the reserved ones, and then adds it to a sink.
  *
  * <p>The order of rows decides where chunks are cut, and counters hold the digests of chunks that stored logs have led to.
  * So it must stay: for each 128 events, the reserved keys by event, and then the others by key index.
  */
-final class BlockRows implements Admission.Sink {
+public final class BlockRows implements Admission.Sink {
     private static final int EVENTS_IN_GROUP = 128;
     // In place of a key index.
     private static final int ACTIVITY = -1;
@@ -39,7 +39,7 @@ final class BlockRows implements Admission.Sink {
     private final Genesis.HashKey countKey;
     private final EventColumns events;
     private final BlockKeys keys;
-    private final Outflow outflow;
+    private final RowSink sink;
     private final HashedKey[] levels;
     private final HashedKey delaySample;
     private final HashedKey[] delayClasses;
@@ -61,11 +61,11 @@ final class BlockRows implements Admission.Sink {
     private final ByteWriter tallyKey = new ByteWriter();
     private int event;
 
-    BlockRows(Genesis.HashKey countKey, EventColumns events, BlockKeys keys, Outflow outflow) {
+    public BlockRows(Genesis.HashKey countKey, EventColumns events, BlockKeys keys, RowSink sink) {
         this.countKey = countKey;
         this.events = events;
         this.keys = keys;
-        this.outflow = outflow;
+        this.sink = sink;
         this.levels = Activity.keys().stream().map(this::hashed).toArray(HashedKey[]::new);
         this.delaySample = hashed(Delays.sampleKey(List.of()));
         this.delayClasses = IntStream.range(0, Delays.CLASSES)
@@ -91,7 +91,7 @@ final class BlockRows implements Admission.Sink {
     }
 
     /** Names the event that {@link #tally}, {@link #reach} and {@link #sampleDelay} are about. */
-    void turnTo(int eventInBlock) {
+    public void turnTo(int eventInBlock) {
         event = eventInBlock;
     }
 
@@ -118,13 +118,20 @@ final class BlockRows implements Admission.Sink {
 
     /** Adds the rows of an event that counts in a later minute. It must be the last that was noted. */
     void addAhead(CompiledDayRules book, int minute, int ahead) {
-        addKeys(book, minute, ahead, ahead + 1);
+        addAlone(book, minute, ahead, countedKeys[ahead]);
         countedKeys[ahead] = 0;
+    }
+
+    /** Adds the rows of the event that was noted last: first the keys with these bits, by index, and then the reserved ones. */
+    public void addAlone(CompiledDayRules book, int minute, int alone, int keyBits) {
+        for (int left = keyBits; left != 0; left &= left - 1) {
+            keys.count(Integer.numberOfTrailingZeros(left), alone, minute, sink);
+        }
         int first = notes;
-        while (first > 0 && noteEvents[first - 1] == ahead) {
+        while (first > 0 && noteEvents[first - 1] == alone) {
             first--;
         }
-        addReserved(book, minute, first, ahead + 1);
+        addReserved(book, minute, first, alone + 1);
         notes = first;
     }
 
@@ -140,7 +147,7 @@ final class BlockRows implements Admission.Sink {
 
     private void addKeys(CompiledDayRules book, int minute, int from, int to) {
         for (int key = 0; key < book.keyCount(); key++) {
-            keys.count(key, listed, listCounted(key, from, to), minute, outflow);
+            keys.count(key, listed, listCounted(key, from, to), minute, sink);
         }
     }
 
@@ -191,7 +198,7 @@ final class BlockRows implements Admission.Sink {
     }
 
     private void add(int minute, HashedKey reserved) {
-        outflow.add(minute, reserved.hash(), reserved.bytes(), 0, reserved.bytes().length);
+        sink.add(minute, reserved.hash(), reserved.bytes(), 0, reserved.bytes().length);
     }
 
     /** The key of the event's group ends with the same fields as that over everyone. */
@@ -201,6 +208,6 @@ final class BlockRows implements Admission.Sink {
         keys.writeGroup(sampled, book, tallyKey);
         tallyKey.writeRaw(total, 1, total.length - 1);
         long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
-        outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
+        sink.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
     }
 }

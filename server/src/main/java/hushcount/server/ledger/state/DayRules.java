@@ -43,6 +43,11 @@ public record DayRules(
                 idsAreKept);
     }
 
+    /** Slots cannot hold a day of the first cap rule, whose rollups share the main key's points. */
+    public boolean needOlderTables() {
+        return !calibration.parameters().versions().rollupsHaveOwnCaps();
+    }
+
     /** Whether these logged rules are the controller's. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;

@@ -49,14 +49,14 @@ final class Judge {
     Judge(Genesis.HashKey countKey, Days days, Outflow outflow) {
         this.days = days;
         this.outflow = outflow;
-        this.keys = new BlockKeys(countKey, block);
+        this.keys = new BlockKeys(countKey, events);
         this.rows = new BlockRows(countKey, events, keys, outflow);
     }
 
-    /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */
-    Verdicts judge(Standing now, EventBatch batch) {
+    /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}, as are those of days after the last. */
+    Verdicts judge(Standing now, EventBatch batch, int lastDay) {
         Verdicts verdicts = new Verdicts(batch.count());
-        turnBooksTo(now, batch);
+        turnBooksTo(now, batch, lastDay);
         CompiledDayRules today = bookOf(Minutes.day(now.openMinute()));
         if (today != null && now.hasBegun()) {
             for (EventBatch.Cursor cursor = batch.cursor(); cursor.fill(events, now.range()); ) {
@@ -68,10 +68,10 @@ final class Judge {
         return verdicts;
     }
 
-    private void turnBooksTo(Standing now, EventBatch batch) {
-        books.removeIf(book -> book.rules.day() < Minutes.day(now.openMinute()));
+    private void turnBooksTo(Standing now, EventBatch batch, int lastDay) {
+        books.removeIf(book -> book.rules.day() < Minutes.day(now.openMinute()) || book.rules.day() > lastDay);
         for (DayRules rules : now.rules()) {
-            if (bookOf(rules.day()) == null) {
+            if (rules.day() <= lastDay && bookOf(rules.day()) == null) {
                 books.add(new CompiledDayRules(rules));
             }
         }
@@ -84,6 +84,7 @@ final class Judge {
         checkTimes(now, today);
         if (today.hasAllFields()) {
             keys.make(today);
+            tellOfKeys(today, 0, size);
         }
         find(today, 0, size);
         for (int from = 0, to; from < size; from = to) {
@@ -98,6 +99,26 @@ final class Judge {
             }
         }
         rows.addOpen(today, now.openMinute(), size);
+    }
+
+    private void tellOfKeys(CompiledDayRules book, int from, int to) {
+        for (int key = 0; key < book.keyCount(); key++) {
+            block.setKeys(key, keys.hashes()[key], from, to);
+        }
+    }
+
+    /** See {@link Ledger#findCounted}. */
+    void findCounted(EventColumns asked, int[] countedMinutes) {
+        int size = asked.size();
+        System.arraycopy(asked.listenerHashes, 0, events.listenerHashes, 0, size);
+        System.arraycopy(asked.listenerTags, 0, events.listenerTags, 0, size);
+        System.arraycopy(asked.fingerprints, 0, events.fingerprints, 0, size);
+        Arrays.fill(minutes, -1);
+        for (int index = 0; index < days.size(); index++) {
+            days.table(index).findIds(block, 0, size);
+            markDuplicates(days.table(index), Minutes.firstOf(days.day(index)), 0, size);
+        }
+        System.arraycopy(minutes, 0, countedMinutes, 0, size);
     }
 
     private void checkTimes(Standing now, CompiledDayRules today) {
@@ -153,6 +174,7 @@ final class Judge {
         CompiledDayRules book = Objects.requireNonNull(bookOf(Minutes.day(minute)));
         if (book != today) {
             keys.makeAnew(book, event);
+            tellOfKeys(book, event, event + 1);
         }
         find(book, event, event + 1);
         judgeRun(now, book, event, event + 1, minute);

@@ -177,9 +177,9 @@ public final class Ledger implements AutoCloseable {
         return days.size() > 0;
     }
 
-    /** Whether a day that it has a table for can still take events. */
+    /** Whether a day that it must finish can still take events. */
     public boolean hasOpenDay() {
-        return days.last() >= Minutes.day(standing.openMinute());
+        return lastOwnDay() >= Minutes.day(standing.openMinute());
     }
 
     /** Its standing, outflow and fence. */
@@ -197,15 +197,23 @@ public final class Ledger implements AutoCloseable {
     }
 
     public Effects apply(Entry entry) {
-        return apply(entry, Integer.MAX_VALUE);
+        return apply(entry, true);
     }
 
-    /** Events of a later day than it has a table for are left at {@code retry}. */
+    /** Events of a later day than it must finish are left at {@code retry}. */
     public Effects applyWithoutNewDays(Entry entry) {
-        return apply(entry, days.last());
+        return apply(entry, false);
     }
 
-    private Effects apply(Entry entry, int lastDay) {
+    /** The last day that it has a table for, or whose rules only it can follow. */
+    private int lastOwnDay() {
+        return standing.rules().stream()
+                .filter(DayRules::needOlderTables)
+                .mapToInt(DayRules::day)
+                .reduce(days.last(), Math::max);
+    }
+
+    private Effects apply(Entry entry, boolean beginsDays) {
         Standing before = standing;
         standing = before.after(entry.rules(), entry.timeMillis());
         // Refused events are in the log too, though they leave nothing in a table.
@@ -219,6 +227,7 @@ public final class Ledger implements AutoCloseable {
         if (!seals) {
             tidy();
         }
+        int lastDay = beginsDays ? Integer.MAX_VALUE : lastOwnDay();
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
             verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch, lastDay) : new Verdicts(batch.count()));

@@ -21,6 +21,7 @@ import hushcount.server.raft.run.ReplicaParts;
 import hushcount.server.raft.run.Snapshotter;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.ReplicaStanding;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -152,6 +153,11 @@ public final class RatisHost implements RaftHost {
     public void remove(long groupId) throws IOException {
         stop(groupId);
         files(new GroupLink(peers, groupId, tuning)).delete();
+    }
+
+    @Override
+    public void destroyKeysBefore(int day) throws IOException {
+        DayKeys.destroyBefore(directory, day);
     }
 
     @Override

@@ -18,8 +18,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The ledgers' rules in the plainest form: one shard, exact keys, and maps. */
-final class ReferenceLedger {
-    record Ruling(Verdict verdict, int minute) {}
+public final class ReferenceLedger {
+    public record Ruling(Verdict verdict, int minute) {}
+
+    /** What an event would be told, and whether it would be counted or tallied. */
+    public record Forecast(Ruling ruling, boolean changes) {}
 
     private record Id(int user, long id) {}
 
@@ -36,12 +39,23 @@ final class ReferenceLedger {
     private final long startMillis;
     private long time;
     private long horizon;
+    private boolean wouldChange;
 
-    ReferenceLedger(long startMillis) {
+    public ReferenceLedger(long startMillis) {
         this.startMillis = startMillis;
     }
 
-    void advance(List<DayRules> news, long timeMillis) {
+    public Map<Integer, Map<String, Long>> counts() {
+        return counts;
+    }
+
+    /** As a copy does that erases by its clock. */
+    public void forgetBefore(int day) {
+        horizon = Math.max(horizon, Minutes.startMillis(Minutes.firstOf(day)));
+        advance(List.of(), time);
+    }
+
+    public void advance(List<DayRules> news, long timeMillis) {
         news.forEach(day -> rules.putIfAbsent(day.day(), day));
         time = Math.max(time, timeMillis);
         DayRules today = rules.get(Minutes.day(Minutes.of(time)));
@@ -58,7 +72,18 @@ final class ReferenceLedger {
         return Minutes.startMillis((expires ? minute : Minutes.lastOf(day)) + 1) <= horizon;
     }
 
-    Ruling judge(Event event, List<String> fields) {
+    /** Changes nothing. */
+    public Forecast forecast(Event event, List<String> fields) {
+        Ruling ruling = judge(event, fields, false);
+        return new Forecast(ruling, wouldChange);
+    }
+
+    public Ruling judge(Event event, List<String> fields) {
+        return judge(event, fields, true);
+    }
+
+    private Ruling judge(Event event, List<String> fields, boolean keeps) {
+        wouldChange = false;
         DayRules today = rules.get(Minutes.day(Minutes.of(time)));
         if (today == null || time < startMillis) {
             return new Ruling(Verdict.RETRY, 0);
@@ -78,10 +103,10 @@ final class ReferenceLedger {
         if (day == null || !fields.containsAll(day.calibration().parameters().fields())) {
             return new Ruling(Verdict.RETRY, 0);
         }
-        return charge(event, day, minute);
+        return charge(event, day, minute, keeps);
     }
 
-    private Ruling charge(Event event, DayRules day, int minute) {
+    private Ruling charge(Event event, DayRules day, int minute, boolean keeps) {
         Admission admission = new Admission(day.calibration());
         List<Holder> keys = day.calibration().parameters().keys().stream()
                 .map(key -> new Holder(day.day(), event.user(), name(key.fields(), event)))
@@ -115,6 +140,12 @@ final class ReferenceLedger {
         int ofDay = Minutes.ofDay(minute);
         CapRule.Fit fit = admission.fit(ofDay, Minutes.of(event.timeMillis()) - Minutes.firstOf(day.day()), event.id());
         boolean fits = fit == CapRule.Fit.FITS;
+        if (!keeps) {
+            wouldChange = fits
+                    || (admission.samplesRefusal(event.id())
+                            && !talliedAsCapped.containsKey(new Holder(day.day(), event.user(), "" + event.id())));
+            return fits ? new Ruling(Verdict.COUNTED, minute) : new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
+        }
         int countedKeys = fits ? admission.count(ofDay, event.id(), event.listenerHash(), sink) : 0;
         if (!fits
                 && admission.samplesRefusal(event.id())
