@@ -302,7 +302,8 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     @Override
     public void reset() throws IOException {
         close();
-        Optional<Committed> first = setting.firstShard().map(own -> Committed.empty(setting.genesis, setting.origin, own));
+        Optional<Committed> first =
+                setting.firstShard().map(own -> Committed.empty(setting.genesis, setting.origin, own));
         if (first.isPresent()) {
             outbox.restart(first.get().end(), null);
             takeOver(first.get());
@@ -422,9 +423,16 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     }
 
     private void begin(Committed committed, ShardFiles files) {
-        firstKeptDay.accumulateAndGet(Math.max(files.firstKeptDay(), committed.standing().firstKeptDay()), Math::max);
+        firstKeptDay.accumulateAndGet(
+                Math.max(files.firstKeptDay(), committed.standing().firstKeptDay()), Math::max);
         var judge = new ShardJudge(
-                setting.env, setting.genesis, shard, new Owner(files), setting.threads, setting.limits.judging(), committed.commit(files.reading()));
+                setting.env,
+                setting.genesis,
+                shard,
+                new Owner(files),
+                setting.threads,
+                setting.limits.judging(),
+                committed.commit(files.reading()));
         loaded = new Loaded(committed, files, judge);
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
@@ -454,7 +462,10 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     private void splitOff(Loaded state, Committed.Child child) throws IOException {
         Path seed = newSeed();
         addToSeed(seed);
-        write(child.state().encode(), state.files.capture(child.state().standing().range()), seed);
+        write(
+                child.state().encode(),
+                state.files.capture(child.state().standing().range()),
+                seed);
         surroundings.childBorn(child.shard(), seed);
         state.files.narrowTo(state.committed.standing().range());
     }
@@ -512,7 +523,9 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
             Replica feeding = replica;
             Loaded state = loaded;
             boolean isPresent = state != null && state.files.equals(files);
-            return feeding == null || !isPresent ? notLeader() : feeding.propose(entry).thenApply(answer -> answer.length > 0);
+            return feeding == null || !isPresent
+                    ? notLeader()
+                    : feeding.propose(entry).thenApply(answer -> answer.length > 0);
         }
 
         @Override

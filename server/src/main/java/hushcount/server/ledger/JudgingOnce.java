@@ -45,7 +45,13 @@ final class JudgingOnce implements AutoCloseable {
         upkeep.start();
     }
 
-    EffectsMachine newMachine(Origin origin, int shard, Path directory, EffectsMachine.Surroundings surroundings, Scratch olderIds, long mostUndoBytes) {
+    EffectsMachine newMachine(
+            Origin origin,
+            int shard,
+            Path directory,
+            EffectsMachine.Surroundings surroundings,
+            Scratch olderIds,
+            long mostUndoBytes) {
         var setting = new EffectsMachine.Setting(env, genesis, origin, shard, directory, surroundings, threads, limits);
         return new UpgradingMachine(setting, olderIds, mostUndoBytes);
     }

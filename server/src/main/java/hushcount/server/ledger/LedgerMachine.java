@@ -3,12 +3,12 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.legacy.LedgerFile;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
-import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.raft.Replica;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
@@ -468,7 +468,8 @@ final class LedgerMachine implements ShardMachine {
 
     private Ledger load(Path snapshot) throws IOException {
         Path file = LedgerFile.in(snapshot);
-        Optional<Ledger> inMemory = file.endsWith(LedgerFile.SEED) ? surroundings.claimFirstState(shard) : Optional.empty();
+        Optional<Ledger> inMemory =
+                file.endsWith(LedgerFile.SEED) ? surroundings.claimFirstState(shard) : Optional.empty();
         return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, file);
     }
 

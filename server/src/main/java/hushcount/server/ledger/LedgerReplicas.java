@@ -2,7 +2,6 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.RaftHost;
@@ -10,7 +9,6 @@ import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
@@ -168,7 +166,8 @@ final class LedgerReplicas {
         Copy copy = copies.get(shard.id());
         ShardMachine machine = copy != null
                 ? copy.machine
-                : machines.create(topology.origin(), shard.id(), scratchIn(directory).resolve("shard-" + shard.id()));
+                : machines.create(
+                        topology.origin(), shard.id(), scratchIn(directory).resolve("shard-" + shard.id()));
         needed.follow(shard);
         if (machine instanceof LedgerMachine inMemory) {
             inMemory.setStoresOnly(shard.isOnlyStoredBy(self));

@@ -203,13 +203,18 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private boolean hasRoom(Copy copy) {
-        return capacity.hasDisk() && capacity.hasMemory() && !copy.isBehind() && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
+        return capacity.hasDisk()
+                && capacity.hasMemory()
+                && !copy.isBehind()
+                && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
         ids.forgetFailure();
-        loads.review(copies.values().stream().filter(copy -> copy.inMemory().isPresent()).toList());
+        loads.review(copies.values().stream()
+                .filter(copy -> copy.inMemory().isPresent())
+                .toList());
         divideMemory();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -243,7 +248,10 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private List<Integer> shardsBehind() {
-        return copies.values().stream().filter(Copy::isBehind).map(copy -> copy.shard.id()).toList();
+        return copies.values().stream()
+                .filter(Copy::isBehind)
+                .map(copy -> copy.shard.id())
+                .toList();
     }
 
     private LongSummaryStatistics copyBytes() {

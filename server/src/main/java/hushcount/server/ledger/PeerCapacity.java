@@ -36,7 +36,12 @@ final class PeerCapacity {
      * @param fullShards the shards whose copies here would grow with more events, and have no memory for that
      * @param shardsBehind the shards whose copies here have a backlog of entries or of their files' upkeep
      */
-    PeerCapacity(Clock clock, Peers peers, BooleanSupplier disk, Supplier<List<Integer>> fullShards, Supplier<List<Integer>> shardsBehind) {
+    PeerCapacity(
+            Clock clock,
+            Peers peers,
+            BooleanSupplier disk,
+            Supplier<List<Integer>> fullShards,
+            Supplier<List<Integer>> shardsBehind) {
         this.clock = clock;
         this.peers = peers;
         peers.register(PeerMethod.ROOM, _ -> {

@@ -53,7 +53,13 @@ final class ShardJudge {
     private volatile long neededBytes;
 
     ShardJudge(
-            Environment env, Genesis genesis, int shard, Owner owner, JudgingThreads threads, Limits limits, Commit first) {
+            Environment env,
+            Genesis genesis,
+            int shard,
+            Owner owner,
+            JudgingThreads threads,
+            Limits limits,
+            Commit first) {
         this.env = env;
         this.shard = shard;
         this.owner = owner;
@@ -88,7 +94,12 @@ final class ShardJudge {
             }
         };
         var request = new Request(
-                entry.rules(), entry.timeMillis(), entry.splitChild(), entry.tag().orElseThrow(), entry.batches(), reply);
+                entry.rules(),
+                entry.timeMillis(),
+                entry.splitChild(),
+                entry.tag().orElseThrow(),
+                entry.batches(),
+                reply);
         post(() -> judging.submit(request));
         return answer;
     }
@@ -124,7 +135,8 @@ final class ShardJudge {
                 slotBytes = judging.slotBytes();
                 neededBytes = judging.neededBytes();
             } catch (RuntimeException | Error e) {
-                // As when memory has run out in the middle of an event. Nothing that was judged since the last entry may be used.
+                // As when memory has run out in the middle of an event. Nothing that was judged since the last entry
+                // may be used.
                 fail(new IOException("ledger " + shard + " failed while judging", e));
             }
         });

@@ -23,8 +23,10 @@ final class SlotMemory {
     /** Returns each claim's allowance. */
     static long[] divide(long budgetBytes, List<Claim> claims) {
         long[] allowances = new long[claims.size()];
-        long wantedByLeaders =
-                claims.stream().filter(Claim::leads).mapToLong(Claim::wantedBytes).sum();
+        long wantedByLeaders = claims.stream()
+                .filter(Claim::leads)
+                .mapToLong(Claim::wantedBytes)
+                .sum();
         long left = budgetBytes - wantedByLeaders;
         // Warm followers go first, and a cold one needs room to spare, so that followers do not keep changing places.
         for (boolean warm : List.of(true, false)) {

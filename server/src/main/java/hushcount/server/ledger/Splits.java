@@ -50,7 +50,9 @@ final class Splits implements AutoCloseable {
 
     /** For a leader's next seal; 0 if none. The followers began to prepare at about the same time. */
     int childToSplitOff(Copy copy) {
-        boolean isReady = copy.inMemory().map(machine -> machine.splitPhase() == Phase.READY).orElse(true);
+        boolean isReady = copy.inMemory()
+                .map(machine -> machine.splitPhase() == Phase.READY)
+                .orElse(true);
         return !clock.flows() || isReady ? copy.shard.splitChild() : 0;
     }
 
@@ -94,7 +96,9 @@ final class Splits implements AutoCloseable {
     }
 
     private boolean anyIs(Phase phase) {
-        return copies.values().stream().flatMap(copy -> copy.inMemory().stream()).anyMatch(machine -> machine.splitPhase() == phase);
+        return copies.values().stream()
+                .flatMap(copy -> copy.inMemory().stream())
+                .anyMatch(machine -> machine.splitPhase() == phase);
     }
 
     private void beginWhatIsDue(Copy copy, LedgerMachine machine) throws IOException {

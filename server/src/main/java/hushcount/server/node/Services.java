@@ -115,8 +115,8 @@ public final class Services implements AutoCloseable {
                     () -> Optional.ofNullable(link.current())
                             .map(View::progress)
                             .orElse(null));
-            ledger = running.keep(
-                    new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, judgeOnce, metrics));
+            ledger = running.keep(new LedgerService(
+                    env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, judgeOnce, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));

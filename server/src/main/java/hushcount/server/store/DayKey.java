@@ -93,7 +93,8 @@ public final class DayKey {
      */
     static void destroy(Path file) throws IOException {
         try {
-            // One that reads as destroyed may be so only in the cache, after a crash or a failed sync, so it is written again.
+            // One that reads as destroyed may be so only in the cache, after a crash or a failed sync, so it is written
+            // again.
             write(file, content(false, new byte[KEY_BYTES]), StandardOpenOption.WRITE);
         } catch (NoSuchFileException e) {
             // Its folder is half made, or is being deleted.

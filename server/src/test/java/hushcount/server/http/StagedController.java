@@ -88,11 +88,12 @@ final class StagedController extends StagedViews implements ControllerClient {
             boolean closed = Minutes.lastOf(plan.day()) <= published;
             int last = plan.day() == Minutes.day(FIRST) ? endOfFirstDay : Minutes.lastOf(plan.day());
             days.add(new Day(
-                    plan,
-                    Duration.ofHours(1),
-                    Duration.ofMinutes(5),
-                    closed,
-                    closed ? new Publication(last, List.of()) : null).withGivenUp(plan.day() == Minutes.day(LATEST) ? givenUpOfSecondDay : List.of()));
+                            plan,
+                            Duration.ofHours(1),
+                            Duration.ofMinutes(5),
+                            closed,
+                            closed ? new Publication(last, List.of()) : null)
+                    .withGivenUp(plan.day() == Minutes.day(LATEST) ? givenUpOfSecondDay : List.of()));
         }
         long version = nextVersion();
         show(new View(

@@ -81,7 +81,8 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
-        var whole = new HashRange(slots.getFirst().range().first(), slots.getLast().range().last());
+        var whole = new HashRange(
+                slots.getFirst().range().first(), slots.getLast().range().last());
         long leastBytes = Ranges.share(limits.leastTailBytes() + limits.runBytes(), part, whole);
         // The slot whose turn has come has waited twice as long as the average one.
         return Math.max(leastBytes, 2 * imageBytes / IMAGE_BYTES_A_TAIL_BYTE) / effectBytes;

@@ -40,7 +40,9 @@ final class PendingEffects {
         if (!newSlots.equals(slots)) {
             closePieces();
             slots = newSlots;
-            starts = slots.stream().mapToLong(slot -> slot.first() ^ Long.MIN_VALUE).toArray();
+            starts = slots.stream()
+                    .mapToLong(slot -> slot.first() ^ Long.MIN_VALUE)
+                    .toArray();
             buffers = new byte[starts.length][];
             filled = new int[starts.length];
             Arrays.fill(buffers, NO_BUFFER);
@@ -97,7 +99,8 @@ final class PendingEffects {
 
     private void requireFitting(Effects effects) {
         if (effects.size() != effectBytes) {
-            throw new IllegalArgumentException("the day's effects have " + effectBytes + " bytes, not " + effects.size());
+            throw new IllegalArgumentException(
+                    "the day's effects have " + effectBytes + " bytes, not " + effects.size());
         }
         var range = new HashRange(slots.getFirst().first(), slots.getLast().last());
         for (int index = 0; index < effects.count(); index++) {

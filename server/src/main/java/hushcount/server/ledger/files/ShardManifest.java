@@ -89,7 +89,9 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
                 Stream.generate(() -> StoredFile.readFrom(in, StoredFile.Kind.RUN))
                         .limit(in.readCount())
                         .toList(),
-                Stream.generate(() -> readSlot(in, shared)).limit(in.readCount()).toList());
+                Stream.generate(() -> readSlot(in, shared))
+                        .limit(in.readCount())
+                        .toList());
     }
 
     private static void write(SlotFiles slot, ByteWriter out) {

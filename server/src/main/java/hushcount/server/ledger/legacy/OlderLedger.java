@@ -72,7 +72,10 @@ public final class OlderLedger implements AutoCloseable {
     }
 
     public static byte[] encode(Entry entry) {
-        return new ByteWriter().writeByte(FINISHING_ENTRY).writeRaw(entry.encode()).toByteArray();
+        return new ByteWriter()
+                .writeByte(FINISHING_ENTRY)
+                .writeRaw(entry.encode())
+                .toByteArray();
     }
 
     /** Whether {@link #encode} made it. */

@@ -24,8 +24,9 @@ public record Advance(List<DayRules> rules, long timeMillis, int splitChild, lon
 
     Standing from(Standing before) {
         Standing after = before.after(rules, timeMillis).forgettingBefore(firstKeptDay);
-        boolean splits =
-                splitChild != 0 && after.openMinute() > before.openMinute() && !after.children().contains(splitChild);
+        boolean splits = splitChild != 0
+                && after.openMinute() > before.openMinute()
+                && !after.children().contains(splitChild);
         return splits ? after.withoutChild(splitChild) : after;
     }
 

@@ -48,6 +48,7 @@ final class BatchJudge {
     private final byte[] codes = new byte[CAPACITY];
     /** First the minutes in which an older format counted the events, and then those of their verdicts. */
     private final int[] minutes = new int[CAPACITY];
+
     private Kept[] kept = {};
     /** Takes the rows of the event that is being judged. */
     private Draft.@Nullable Day part;
@@ -134,7 +135,8 @@ final class BatchJudge {
             if (hasKeys && day.slots.day == today.rules.day()) {
                 today.judge.prepare(day.slotOfEvent, events, keys.hashes());
             } else {
-                // The answers could be stale by the event's turn, but asking now brings the filters' lines into the cache.
+                // The answers could be stale by the event's turn, but asking now brings the filters' lines into the
+                // cache.
                 SlotJudge.screen(day.slotOfEvent, events, mayHaveId);
             }
         }

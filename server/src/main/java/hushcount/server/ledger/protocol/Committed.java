@@ -70,7 +70,8 @@ public final class Committed {
     }
 
     private static Committed readFrom(Genesis genesis, Position position, ByteReader in) {
-        return new Committed(genesis, position, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
+        return new Committed(
+                genesis, position, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
     }
 
     /** Whether it is as {@link #empty} made it. */
@@ -104,7 +105,8 @@ public final class Committed {
 
     /** This state for {@link Judging}, which closes the reading. That must show exactly the effects applied so far. */
     public Commit commit(Reading reading) {
-        return new Commit(position, standing, position.opensEpoch() ? fence.copy() : null, outflow.roomAhead(), reading);
+        return new Commit(
+                position, standing, position.opensEpoch() ? fence.copy() : null, outflow.roomAhead(), reading);
     }
 
     /**
@@ -143,7 +145,8 @@ public final class Committed {
         if (child == 0) {
             return null;
         }
-        // Rows name no listener, so those that wait for a later minute stay here. A try names its shard, so none that was sent
+        // Rows name no listener, so those that wait for a later minute stay here. A try names its shard, so none that
+        // was sent
         // to this one can reach the child, whose fence starts empty.
         Standing upper = standing.with(before.range().split(2).getLast(), List.of());
         Outflow noRows = new Outflow(genesis, outflow.end().child(child));

@@ -97,7 +97,9 @@ final class DaySlots {
 
     /** Whether every listener in the range has an open slot. */
     boolean covers(HashRange range) {
-        for (Held one = at(range.first()); one != null && one.slot != null; one = at(one.range().last() + 1)) {
+        for (Held one = at(range.first());
+                one != null && one.slot != null;
+                one = at(one.range().last() + 1)) {
             if (one.range().contains(range.last())) {
                 return true;
             }

@@ -108,7 +108,8 @@ final class Epoch {
 
     /** A proposal that the log refused would end the epoch, so entries wait here while its queue may be full. */
     private void proposeWhatFits() {
-        while (!heldBack.isEmpty() && proposed.stream().mapToLong(entry -> entry.bytes.length).sum() < limits.proposedBytes()) {
+        while (!heldBack.isEmpty()
+                && proposed.stream().mapToLong(entry -> entry.bytes.length).sum() < limits.proposedBytes()) {
             Encoded next = heldBack.removeFirst();
             proposed.add(next);
             host.propose(next.position, next.bytes);

@@ -276,9 +276,11 @@ public final class Judging {
         slots.follow(Math.max(standing.firstKeptDay(), firstKeptDay), standing.openMinute());
         Optional<DayRules> today = standing.rulesOf(Minutes.day(standing.openMinute()));
         if (epoch != null && today.isPresent()) {
-            int lastDay = Minutes.day(Minutes.of(standing.timeMillis() + today.get().earlinessMillis()));
+            int lastDay =
+                    Minutes.day(Minutes.of(standing.timeMillis() + today.get().earlinessMillis()));
             standing.rules().stream()
-                    .filter(rules -> rules.day() <= Math.max(lastDay, today.get().day()))
+                    .filter(rules ->
+                            rules.day() <= Math.max(lastDay, today.get().day()))
                     .forEach(rules -> slots.expect(rules.day(), rules.calibration()));
         }
     }

@@ -105,7 +105,8 @@ final class OpenSlots {
      */
     HashRange prepare(HashRange wanted) {
         long allowance = host.slotAllowance();
-        // An opening that only kept a follower warm may stand behind much other work, so it begins again with more urgency.
+        // An opening that only kept a follower warm may stand behind much other work, so it begins again with more
+        // urgency.
         placed().stream()
                 .filter(one -> one.held.slot == null && !one.held.awaited)
                 .forEach(one -> one.day.remove(one.held));
@@ -179,7 +180,9 @@ final class OpenSlots {
         long last = limit;
         for (DaySlots day : days()) {
             Held held = day.at(hash);
-            long end = (held != null ? held : open(day, infoAt(day, hash), awaited)).range().last();
+            long end = (held != null ? held : open(day, infoAt(day, hash), awaited))
+                    .range()
+                    .last();
             last = Long.compareUnsigned(end, last) < 0 ? end : last;
         }
         return last;

@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param batches already validated. A request without any, such as a seal, does not wait for earlier requests' events.
  */
-public record Request(List<DayRules> rules, long timeMillis, int splitChild, long tag, List<EventBatch> batches, Reply reply) {
+public record Request(
+        List<DayRules> rules, long timeMillis, int splitChild, long tag, List<EventBatch> batches, Reply reply) {
     /** Gets exactly one call, on the judging thread. */
     public interface Reply {
         /**

@@ -230,7 +230,8 @@ public final class Ledger implements AutoCloseable {
         int lastDay = beginsDays ? Integer.MAX_VALUE : lastOwnDay();
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
-            verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch, lastDay) : new Verdicts(batch.count()));
+            verdicts.add(
+                    fence.admit(batch.stamp()) ? judge.judge(standing, batch, lastDay) : new Verdicts(batch.count()));
         }
         return new Effects(verdicts, outflow.drain(), split, forgotDay, judge.takeLackedRoom());
     }

@@ -88,8 +88,7 @@ public record Standing(
         int open = Math.max(openMinute, Minutes.of(time));
         List<DayRules> known = new ArrayList<>();
         long horizon = horizonMillis;
-        for (DayRules day :
-                Stream.concat(rules.stream(), news.stream()).toList()) {
+        for (DayRules day : Stream.concat(rules.stream(), news.stream()).toList()) {
             if (day.day() >= Minutes.day(open) && known.stream().noneMatch(other -> other.day() == day.day())) {
                 known.add(day);
                 if (day.day() == Minutes.day(open)) {

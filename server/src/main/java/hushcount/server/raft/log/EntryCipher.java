@@ -96,7 +96,8 @@ final class EntryCipher {
             }
             apply(key.stream(nonce, 0), check, bytes, part);
             if (LittleEndian.getInt(check, 0) != Crc.of(bytes, part.offset(), part.length())) {
-                throw new DamagedFileException(keys.fileOf(part.day()), "it is not the key of entry " + entry.getIndex());
+                throw new DamagedFileException(
+                        keys.fileOf(part.day()), "it is not the key of entry " + entry.getIndex());
             }
         }
         return entry.toBuilder()

@@ -240,7 +240,8 @@ public final class LogFiles {
         record Found(LogEntryProto entry, int offset, int length) {}
 
         List<Found> found = new ArrayList<>();
-        LogSegment.Contents contents = segment.read((entry, offset, length) -> found.add(new Found(entry, offset, length)));
+        LogSegment.Contents contents =
+                segment.read((entry, offset, length) -> found.add(new Found(entry, offset, length)));
         for (int count = 0; count < found.size(); count++) {
             Found next = found.get(count);
             try {

@@ -51,8 +51,8 @@ final class LogWriter {
             try (FileChannel channel = file.open()) {
                 LogSegment segment = file.segment();
                 return cipher.decrypt(segment.readRecord(channel, offset, length, index)
-                        .orElseThrow(
-                                () -> new DamagedFileException(segment.file(), "entry " + index + " fails its checks")));
+                        .orElseThrow(() ->
+                                new DamagedFileException(segment.file(), "entry " + index + " fails its checks")));
             }
         }
 

@@ -110,9 +110,7 @@ class DamagedFilesTest {
         LittleEndian.putInt(bytes, bytes.length - 4, Crc.of(bytes, 0, bytes.length - 4));
         Files.write(key, bytes);
 
-        assertThatThrownBy(this::restore)
-                .isExactlyInstanceOf(IOException.class)
-                .hasMessageContaining("format version");
+        assertThatThrownBy(this::restore).isExactlyInstanceOf(IOException.class).hasMessageContaining("format version");
     }
 
     private ShardFiles restore() throws IOException {

@@ -94,7 +94,9 @@ public final class History {
     public void assertHeldBy(Reading reading, HashRange range, int day, int count) throws IOException {
         assertIds(reading, range, day, count);
         List<SlotInfo> slots = reading.slots(day);
-        assertThat(slots.isEmpty()).isEqualTo(within(range, 0, count).count() == 0 && !reading.days().contains(day));
+        assertThat(slots.isEmpty())
+                .isEqualTo(
+                        within(range, 0, count).count() == 0 && !reading.days().contains(day));
         long next = range.first();
         for (SlotInfo slot : slots) {
             assertThat(slot.range().first()).as("slots tile the range").isEqualTo(next);

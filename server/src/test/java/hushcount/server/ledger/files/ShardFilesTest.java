@@ -69,7 +69,8 @@ class ShardFilesTest {
                 history.append(files, DAY, at, Math.min(history.size(), at + 10_000));
                 while (files.work()) {}
             }
-            assertThat(filesOf("scratch", ".ids")).anyMatch(file -> file.toFile().length() > 300 << 10);
+            assertThat(filesOf("scratch", ".ids"))
+                    .anyMatch(file -> file.toFile().length() > 300 << 10);
             history.assertHeldBy(files, DAY, history.size());
         }
     }

@@ -40,7 +40,8 @@ class ProposerTest {
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     private final Replica replica = replicaThatNeverCommits();
-    private final Proposer proposer = new Proposer(Environment.SYSTEM, replica, Proposer.Log.ofEvents(replica), () -> {});
+    private final Proposer proposer =
+            new Proposer(Environment.SYSTEM, replica, Proposer.Log.ofEvents(replica), () -> {});
 
     @Test
     void aLonePartGoesAtOnceAndThoseBehindItMerge() {

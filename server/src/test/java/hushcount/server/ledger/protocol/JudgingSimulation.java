@@ -138,8 +138,8 @@ class JudgingSimulation implements AutoCloseable {
             case REFUSED_PROPOSAL -> takeAny().ifPresent(this::reportLost);
             case DROPPED_PROPOSAL -> takeAny().ifPresent(unreportedLosses::add);
             case DOUBTED_PROPOSAL -> anyOf(pending).ifPresent(this::reportLost);
-            case REPEATED_PROPOSAL -> anyOf(log.subList(random.nextInt(log.size() + 1), log.size()))
-                    .ifPresent(this::commit);
+            case REPEATED_PROPOSAL ->
+                anyOf(log.subList(random.nextInt(log.size() + 1), log.size())).ifPresent(this::commit);
             case OVERTAKEN_PROPOSAL -> takeAny().ifPresent(this::commit);
             case LEADER_CRASHES -> leader.crash();
             case ALL_CRASH -> {
@@ -255,8 +255,9 @@ class JudgingSimulation implements AutoCloseable {
     }
 
     private void submit(SimulatedCopy to, boolean withEvents) {
-        List<List<Event>> events =
-                Stream.generate(workload::events).limit(withEvents ? 1 + random.nextInt(2) : 0).toList();
+        List<List<Event>> events = Stream.generate(workload::events)
+                .limit(withEvents ? 1 + random.nextInt(2) : 0)
+                .toList();
         List<Oracle.Question> questions = new ArrayList<>();
         List<EventBatch> batches = new ArrayList<>();
         for (List<Event> some : events) {

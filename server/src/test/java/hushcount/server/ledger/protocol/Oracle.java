@@ -130,9 +130,13 @@ final class Oracle {
 
     private void apply(Event event, int day, int mark) {
         Forecast forecast = forecast(event);
-        assertThat(forecast.changes()).as("%s has an effect, but is %s", event, forecast).isTrue();
+        assertThat(forecast.changes())
+                .as("%s has an effect, but is %s", event, forecast)
+                .isTrue();
         Ruling ruling = forecast.ruling();
-        assertThat(Effects.isCounted(mark)).as("%s is %s", event, ruling).isEqualTo(ruling.verdict() == Verdict.COUNTED);
+        assertThat(Effects.isCounted(mark))
+                .as("%s is %s", event, ruling)
+                .isEqualTo(ruling.verdict() == Verdict.COUNTED);
         if (Effects.isCounted(mark)) {
             assertThat(Minutes.firstOf(day) + Effects.minuteOf(mark)).isEqualTo(ruling.minute());
         }
@@ -168,7 +172,9 @@ final class Oracle {
         Stamp stamp = question.stamp;
         boolean allRetry = verdicts.count(Verdict.RETRY) == verdicts.size();
         if (question.outranked) {
-            assertThat(allRetry).as("a try was judged after a higher one was answered").isTrue();
+            assertThat(allRetry)
+                    .as("a try was judged after a higher one was answered")
+                    .isTrue();
         }
         highestAnswered.merge(stamp.producer(), stamp.number(), Math::max);
         if (allRetry && stamp.number() < highestAsked.getOrDefault(stamp.producer(), 0L)) {
@@ -219,9 +225,9 @@ final class Oracle {
             return;
         }
         Fixtures.sums(Fixtures.slices(chunk))
-                .forEach((key, sum) -> rows.computeIfAbsent(
-                                chunk.header().from().openMinute(), _ -> new HashMap<>())
-                        .merge(key, sum, Long::sum));
+                .forEach(
+                        (key, sum) -> rows.computeIfAbsent(chunk.header().from().openMinute(), _ -> new HashMap<>())
+                                .merge(key, sum, Long::sum));
     }
 
     /** Once every minute with events is sealed. */

@@ -53,13 +53,15 @@ class PlantedBugsTest {
             @Override
             byte[] asLogged(byte[] bytes) {
                 JudgedEntry entry = JudgedEntry.decode(bytes);
-                boolean skips = entry.position().epoch() == last.epoch() && entry.position().isAfter(last);
+                boolean skips = entry.position().epoch() == last.epoch()
+                        && entry.position().isAfter(last);
                 Position position = skips ? last.next() : entry.position();
                 last = position.follows(last) ? position : last;
                 return new JudgedEntry(position, entry.advance(), entry.stamps(), entry.days()).encode();
             }
         };
-        assertThat(firstComplaint(bug)).containsAnyOf("was told", "has an effect", "fails its check", "the logged time");
+        assertThat(firstComplaint(bug))
+                .containsAnyOf("was told", "has an effect", "fails its check", "the logged time");
     }
 
     /** Rule 3. The leader believes that all it has judged is committed, and so keeps its slots. */
@@ -101,7 +103,8 @@ class PlantedBugsTest {
                 entry.advance(),
                 entry.stamps(),
                 entry.days().stream()
-                        .map(part -> new JudgedEntry.DayPart(part.day(), withFirstRowTwice(part.rows()), part.effects()))
+                        .map(part ->
+                                new JudgedEntry.DayPart(part.day(), withFirstRowTwice(part.rows()), part.effects()))
                         .toList()));
         assertThat(firstComplaint(bug)).contains("a row is not that of the event that was charged");
     }

@@ -131,12 +131,18 @@ final class SimulatedCopy implements AutoCloseable {
     private ShardFiles loadFiles() throws IOException {
         Path folder = directory.resolve("listeners");
         return snapshot == null
-                ? ShardFiles.empty(Environment.SYSTEM, folder, committed.standing().range(), LedgerLimits.TINY.files())
-                : ShardFiles.restore(Environment.SYSTEM, folder, Objects.requireNonNull(snapshot).directory, LedgerLimits.TINY.files());
+                ? ShardFiles.empty(
+                        Environment.SYSTEM, folder, committed.standing().range(), LedgerLimits.TINY.files())
+                : ShardFiles.restore(
+                        Environment.SYSTEM,
+                        folder,
+                        Objects.requireNonNull(snapshot).directory,
+                        LedgerLimits.TINY.files());
     }
 
     private Judging newJudging() {
-        return new Judging(GENESIS.countKey(), new Node(), LedgerLimits.TINY.judging(), committed.commit(files.reading()));
+        return new Judging(
+                GENESIS.countKey(), new Node(), LedgerLimits.TINY.judging(), committed.commit(files.reading()));
     }
 
     private final class Node implements Host {

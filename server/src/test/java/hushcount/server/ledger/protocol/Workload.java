@@ -43,8 +43,7 @@ final class Workload {
                                     FIELDS,
                                     List.of(
                                             new KeySpec(List.of("track"), 0.3),
-                                            new KeySpec(
-                                                    List.of("region"), 0.1, new RollupCaps(20, 5, Repeats.SPACED))))
+                                            new KeySpec(List.of("region"), 0.1, new RollupCaps(20, 5, Repeats.SPACED))))
                             .withEstimation(Parameters.DEFAULT.estimation()),
                     Parameters.DEFAULT.withCaps(
                             new Caps(50, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS).preferringKnownKeys()))
@@ -81,8 +80,8 @@ final class Workload {
     List<DayRules> rules() {
         int today = Minutes.day(Minutes.of(timeMillis));
         return IntStream.of(today, today + 1)
-                .mapToObj(day ->
-                        new DayRules(day, PLANS.get((firstPlan + day) % PLANS.size()), LATENESS_MILLIS, EARLINESS_MILLIS))
+                .mapToObj(day -> new DayRules(
+                        day, PLANS.get((firstPlan + day) % PLANS.size()), LATENESS_MILLIS, EARLINESS_MILLIS))
                 .toList();
     }
 

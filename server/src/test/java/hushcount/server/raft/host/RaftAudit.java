@@ -123,7 +123,8 @@ final class RaftAudit {
     /** Goes back along the leader's log, until it meets a commit that is known already. */
     private void noteCommits(@Nullable TermIndex last, long leaderTerm, long commitIndex) {
         for (TermIndex at = last; at != null; at = predecessorOf(at)) {
-            Commit known = at.getIndex() > commitIndex ? null : commits.putIfAbsent(at.getIndex(), new Commit(at, leaderTerm));
+            Commit known =
+                    at.getIndex() > commitIndex ? null : commits.putIfAbsent(at.getIndex(), new Commit(at, leaderTerm));
             if (known != null) {
                 require(known.entry().equals(at), "leader completeness: %s and %s are both committed", known, at);
                 return;

@@ -132,9 +132,12 @@ class SoakTest {
                 System.currentTimeMillis(), group.id, leaving, joining, behind);
 
         // Until the joint entry is written, entries must commit, or the newcomer could not catch up.
-        List<Replica> present = group.members().stream().map(id -> group.node(id).replica()).toList();
-        BooleanSupplier begun = () -> present.stream().anyMatch(replica -> replica.status().members().contains(joining));
-        group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && behind.contains(to) && begun.getAsBoolean());
+        List<Replica> present =
+                group.members().stream().map(id -> group.node(id).replica()).toList();
+        BooleanSupplier begun = () ->
+                present.stream().anyMatch(replica -> replica.status().members().contains(joining));
+        group.network.dropCalls(
+                (lane, to) -> lane == Peers.Lane.REPLICATION && behind.contains(to) && begun.getAsBoolean());
         group.start(joining);
         group.await("the joint entry", () -> {
             present.forEach(replica -> replica.changeMembers(target));
@@ -185,7 +188,8 @@ class SoakTest {
             audit.assertNoBreach();
             audit.assertSawTheGroupWork();
             System.out.printf(
-                    "seed %d, %d members: %d acknowledged, none lost; %s%n", SEED, size, group.acknowledgements(), audit);
+                    "seed %d, %d members: %d acknowledged, none lost; %s%n",
+                    SEED, size, group.acknowledgements(), audit);
         }
     }
 
