@@ -89,6 +89,9 @@ final class StandInLeader implements AutoCloseable, Admission.Sink {
     public void reach(int level) {}
 
     @Override
+    public void sampleDelay() {}
+
+    @Override
     public void close() {
         slots.values().forEach(open -> open.slot().close());
     }

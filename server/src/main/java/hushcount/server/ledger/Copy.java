@@ -179,6 +179,14 @@ final class Copy implements FeedServer.Source, Load {
         return machine.fenceFloor() < orderedFloor();
     }
 
+    /**
+     * Whether the node's memory keeps it from leading. Only a leader needs its slots open, so moving the lead is the cure. A copy
+     * that judges as it applies is unloaded instead.
+     */
+    boolean lacksMemoryToLead(Capacity capacity) {
+        return inMemory().isEmpty() && !capacity.hasMemory();
+    }
+
     /** Whether it has taken on more than it has worked off, so that a takeover here would be slow. */
     boolean isBehind() {
         return machine.isBehind() || (machine.keepsStateInFiles() && replica.unappliedBytes() > MOST_UNAPPLIED_BYTES);

@@ -98,7 +98,9 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     private volatile @Nullable Loaded loaded;
     private volatile @Nullable Standing standing;
     private volatile long fenceFloor;
-    private volatile long slotAllowance;
+    /** Too little for any slot, until the node first divides its memory. */
+    private volatile long slotAllowance = 1;
+
     private volatile boolean lacksDisk;
     /** What another thread has found wrong with the loaded state. */
     private volatile @Nullable IOException failure;
@@ -172,8 +174,15 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         return firstKeptDay.get();
     }
 
-    boolean isWarm() {
+    boolean hasAllowance() {
         return slotAllowance > 0;
+    }
+
+    /** A follower without an allowance stays cold, so nothing would be gained by waiting for it. */
+    @Override
+    public boolean isWarmingUp() {
+        Loaded state = loaded;
+        return state != null && hasAllowance() && !state.judge.isWarm();
     }
 
     /** Sets the memory that open slots may take. */

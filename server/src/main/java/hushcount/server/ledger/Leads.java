@@ -98,7 +98,7 @@ final class Leads implements AutoCloseable {
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
-                boolean takesEvents = capacity.hasDisk() && lease.holds();
+                boolean takesEvents = capacity.hasDisk() && lease.holds() && !copy.lacksMemoryToLead(capacity);
                 if (copy.proposer.isStrained() || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }

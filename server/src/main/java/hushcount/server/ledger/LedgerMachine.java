@@ -143,6 +143,11 @@ final class LedgerMachine implements ShardMachine {
     }
 
     @Override
+    public boolean isWarmingUp() {
+        return false;
+    }
+
+    @Override
     public boolean isBehind() {
         return false;
     }

@@ -98,6 +98,7 @@ public final class LedgerService implements AutoCloseable {
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
+                        .filter(copy -> !copy.lacksMemoryToLead(capacity) && !copy.machine.isWarmingUp())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
         NeededCopies needed = new NeededCopies(env, peers.self(), new PeerLoads(env, peers, copies.values())::stage);

@@ -51,6 +51,7 @@ final class ShardJudge {
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile long slotBytes;
     private volatile long neededBytes;
+    private volatile boolean isWarm;
 
     ShardJudge(
             Environment env,
@@ -74,6 +75,10 @@ final class ShardJudge {
 
     long neededBytes() {
         return neededBytes;
+    }
+
+    boolean isWarm() {
+        return isWarm;
     }
 
     CompletableFuture<List<Verdicts>> submit(Entry entry) {
@@ -134,6 +139,7 @@ final class ShardJudge {
                 call.run();
                 slotBytes = judging.slotBytes();
                 neededBytes = judging.neededBytes();
+                isWarm = judging.isWarm();
             } catch (RuntimeException | Error e) {
                 // As when memory has run out in the middle of an event. Nothing that was judged since the last entry
                 // may be used.

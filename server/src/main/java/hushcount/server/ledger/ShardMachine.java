@@ -37,6 +37,9 @@ interface ShardMachine extends ReplicatedMachine, AutoCloseable {
     /** Whether its files have so much upkeep waiting that the shard should take no more events. */
     boolean isBehind();
 
+    /** Whether it is opening its listeners, so that a lead should not be handed to it yet. */
+    boolean isWarmingUp();
+
     /** See {@link Horizon#firstKeptDay}. */
     void keepFrom(int day);
 

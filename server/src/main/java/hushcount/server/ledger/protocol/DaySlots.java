@@ -10,6 +10,7 @@ import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,7 +44,11 @@ final class DaySlots {
 
         /** While a newer version is being opened, both are in memory. */
         long bytes() {
-            return slot == null ? info.bytesWhenOpen() : slot.bytes() * (opening ? 2 : 1);
+            return ownBytes() * (slot != null && opening ? 2 : 1);
+        }
+
+        private long ownBytes() {
+            return slot == null ? info.bytesWhenOpen() : slot.bytes();
         }
     }
 
@@ -54,6 +59,9 @@ final class DaySlots {
 
     /** By the first hash. */
     private final TreeMap<Long, Held> held = new TreeMap<>(Long::compareUnsigned);
+
+    /** What slots took when they were closed for lack of memory, by their first hashes. */
+    private final Map<Long, SlotInfo> evicted = new HashMap<>();
 
     // The open slots in order. A hash's bucket gives the first that can hold it, so finding a slot needs no search.
     private Slot[] open = {};
@@ -89,6 +97,19 @@ final class DaySlots {
         if (one.slot != null) {
             one.slot.close();
         }
+    }
+
+    void evict(Held one) {
+        evicted.put(one.range().first(), new SlotInfo(one.range(), one.info.generation(), one.ownBytes()));
+        remove(one);
+    }
+
+    /** The files only estimate it. If a slot's real size were forgotten, it could be opened and evicted for ever. */
+    long bytesWhenOpen(SlotInfo info) {
+        SlotInfo known = evicted.get(info.range().first());
+        return known != null && known.generation() == info.generation()
+                ? Math.max(info.bytesWhenOpen(), known.bytesWhenOpen())
+                : info.bytesWhenOpen();
     }
 
     void clear() {

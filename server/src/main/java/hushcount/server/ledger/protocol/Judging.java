@@ -67,6 +67,11 @@ public final class Judging {
         return closed ? 0 : slots.neededBytes();
     }
 
+    /** Whether every slot is open, so that it could judge without reading any. */
+    public boolean isWarm() {
+        return !closed && slots.covers(recent.newest().standing.range());
+    }
+
     public void submit(Request request) {
         if (closed) {
             request.reply().failed();

@@ -38,8 +38,6 @@ final class OpenSlots {
     private final TreeMap<Integer, DaySlots> days = new TreeMap<>();
     private int firstKeptDay;
     private int openDay;
-    /** An allowance that has proved too small. Sizes are estimates, so without it a slot could be opened and closed for ever. */
-    private long tooLittle;
 
     OpenSlots(Host host, Recent recent, Runnable whenOpened) {
         this.host = host;
@@ -61,7 +59,7 @@ final class OpenSlots {
         long bytes = bytes();
         for (DaySlots day : days()) {
             for (SlotInfo info : slotsOf(day)) {
-                bytes += day.at(info.range().first()) == null ? info.bytesWhenOpen() : 0;
+                bytes += day.at(info.range().first()) == null ? day.bytesWhenOpen(info) : 0;
             }
         }
         return bytes;
@@ -75,7 +73,6 @@ final class OpenSlots {
         days.headMap(firstKeptDay).clear();
         if (Minutes.day(openMinute) > openDay) {
             openDay = Minutes.day(openMinute);
-            tooLittle = 0;
             placed().forEach(one -> shedCapsIfOver(one.day, one.held.slot));
         }
     }
@@ -130,7 +127,7 @@ final class OpenSlots {
         HashRange range = recent.newest().standing.range();
         long allowance = host.slotAllowance();
         evict(allowance, range.first(), false);
-        if (neededBytes() <= allowance && allowance > tooLittle + tooLittle / TURNS_IN_ALLOWANCE) {
+        if (neededBytes() <= allowance && allowance > 0) {
             for (long last = openAt(range.first(), range.last(), false); last != range.last(); ) {
                 last = openAt(last + 1, range.last(), false);
             }
@@ -171,7 +168,7 @@ final class OpenSlots {
     private long costAt(long hash) {
         return days().stream()
                 .filter(day -> day.at(hash) == null)
-                .mapToLong(day -> infoAt(day, hash).bytesWhenOpen())
+                .mapToLong(day -> day.bytesWhenOpen(infoAt(day, hash)))
                 .sum();
     }
 
@@ -211,10 +208,9 @@ final class OpenSlots {
         all.removeIf(one -> keepsPresent && one.held.range().contains(presentHash));
         all.sort(Comparator.comparing(one -> one.held.range().last() - presentHash, Long::compareUnsigned));
         for (long bytes = bytes(); bytes > mostBytes && !all.isEmpty(); ) {
-            tooLittle = host.slotAllowance();
             Placed last = all.removeLast();
             bytes -= last.held.bytes();
-            last.day.remove(last.held);
+            last.day.evict(last.held);
         }
     }
 
