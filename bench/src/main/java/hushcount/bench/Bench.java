@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             FleetBenchmark.class,
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
+            JudgingOnceBenchmark.class,
             LedgerBenchmark.class,
             ListenersBenchmark.class,
             LookUpTiming.class,

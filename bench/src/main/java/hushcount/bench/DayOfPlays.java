@@ -4,6 +4,8 @@ import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Tree;
+import hushcount.privacy.Parameters;
+import hushcount.wire.EventBatch;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -40,6 +42,18 @@ record DayOfPlays(int listeners, List<long[]> byMinute) {
                 byMinute.stream()
                         .map(minute -> shuffle(minute.build().toArray(), random))
                         .toList());
+    }
+
+    /** Some of a minute's plays, each with a new id. */
+    static EventBatch batch(long[] plays, int from, int to, long timeMillis, SplittableRandom ids) {
+        EventBatch.Writer writer = new EventBatch.Writer(Parameters.DEFAULT.fields());
+        for (int event = from; event < to; event++) {
+            int listener = listenerOf(plays[event]);
+            writer.add(new SplittableRandom(listener).nextLong(), listener, ids.nextLong(), timeMillis)
+                    .value("4uLU6hMCjMI75" + (100_000_000 + trackOf(plays[event])))
+                    .value("R" + regionOf(plays[event]));
+        }
+        return writer.finish();
     }
 
     static int listenerOf(long play) {

@@ -122,7 +122,7 @@ final class ListenersBenchmark implements Runnable {
                 long time = Minutes.startMillis(Minutes.firstOf(DAY) + minute);
                 long[] plays = traffic.byMinute().get(minute % Tree.MINUTES);
                 for (int from = 0; from < plays.length; from += EVENTS_PER_ENTRY) {
-                    EventBatch batch = batch(plays, from, time, ids);
+                    EventBatch batch = DayOfPlays.batch(plays, from, Math.min(plays.length, from + EVENTS_PER_ENTRY), time, ids);
                     long start = THREADS.getCurrentThreadCpuTime();
                     Ledger.Effects effects = ledger.apply(new Entry(List.of(), time, 0, List.of(batch)));
                     long took = THREADS.getCurrentThreadCpuTime() - start;
@@ -141,16 +141,5 @@ final class ListenersBenchmark implements Runnable {
             }
         }
         return new Outcome(judged, counted, nanos, slowest, bytes, archived);
-    }
-
-    private static EventBatch batch(long[] plays, int from, long time, SplittableRandom ids) {
-        EventBatch.Writer writer = new EventBatch.Writer(Parameters.DEFAULT.fields());
-        for (int event = from; event < Math.min(plays.length, from + EVENTS_PER_ENTRY); event++) {
-            int listener = DayOfPlays.listenerOf(plays[event]);
-            writer.add(new SplittableRandom(listener).nextLong(), listener, ids.nextLong(), time)
-                    .value("4uLU6hMCjMI75" + (100_000_000 + DayOfPlays.trackOf(plays[event])))
-                    .value("R" + DayOfPlays.regionOf(plays[event]));
-        }
-        return writer.finish();
     }
 }

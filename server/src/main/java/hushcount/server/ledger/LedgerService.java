@@ -155,6 +155,11 @@ public final class LedgerService implements AutoCloseable {
         return capacity.roomBytes();
     }
 
+    /** The memory that this node's copies take for their listeners. */
+    long listenerBytes() {
+        return copyBytes().getSum();
+    }
+
     public NodeMemory memory() {
         return loads.memory();
     }

@@ -58,9 +58,11 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     final MemoryNetwork network;
     volatile long freeBytes = Long.MAX_VALUE;
 
+    /** For the nodes that start from now on. */
+    Optional<LedgerLimits> judgeOnce;
+
     private final Environment env;
     private final Hosts hosts;
-    private final Optional<LedgerLimits> judgeOnce;
     private final Path root;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
 

@@ -1,0 +1,36 @@
+package hushcount.server.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.ledger.SlotMemory.Claim;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SlotMemoryTest {
+    private static final long GB = 1 << 30;
+    private static final Claim LEADER = new Claim(true, true, GB);
+    private static final Claim WARM = new Claim(false, true, GB);
+    private static final Claim COLD = new Claim(false, false, GB);
+
+    @Test
+    void withMemoryToSpareEveryCopyHoldsAllItsSlots() {
+        long[] allowances = SlotMemory.divide(8 * GB, List.of(COLD, LEADER, WARM));
+        assertThat(LongStream.of(allowances).min().orElseThrow()).isGreaterThan(GB);
+        assertThat(LongStream.of(allowances).sum()).isLessThanOrEqualTo(8 * GB);
+    }
+
+    @Test
+    void aWarmFollowerKeepsItsPlaceAheadOfAColdOne() {
+        long[] allowances = SlotMemory.divide(4 * GB, List.of(COLD, LEADER, WARM));
+        assertThat(allowances[0]).isZero();
+        assertThat(allowances[1]).isGreaterThan(GB);
+        assertThat(allowances[2]).isGreaterThan(GB);
+    }
+
+    @Test
+    void leadersThatDoNotFitShareAllThereIs() {
+        assertThat(SlotMemory.divide(GB, List.of(WARM, LEADER, LEADER))).containsExactly(0, GB / 2, GB / 2);
+        assertThat(SlotMemory.divide(-GB, List.of(WARM, LEADER))).containsExactly(0, 0);
+    }
+}
