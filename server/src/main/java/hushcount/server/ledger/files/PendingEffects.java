@@ -110,13 +110,13 @@ final class PendingEffects {
         }
     }
 
-    /** A binary search by arithmetic alone, since no branch on a hash can be predicted. */
+    /** A binary search whose steps compile to conditional moves, since no branch on a hash can be predicted. */
     private int slotOf(long hash) {
         long sought = hash ^ Long.MIN_VALUE;
         int slot = 0;
         for (int left = starts.length; left > 1; left -= left >>> 1) {
             int half = left >>> 1;
-            slot += half & ~(Long.compare(sought, starts[slot + half]) >> 1);
+            slot = sought >= starts[slot + half] ? slot + half : slot;
         }
         return slot;
     }
