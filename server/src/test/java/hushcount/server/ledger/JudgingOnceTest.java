@@ -12,7 +12,7 @@ import hushcount.server.store.DayKey;
 import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.view.LedgerShard;
-import hushcount.server.view.NodeReport.LedgerCopy;
+import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.view.Placement;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
