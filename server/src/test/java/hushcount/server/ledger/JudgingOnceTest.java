@@ -150,6 +150,7 @@ class JudgingOnceTest {
     void anOlderFormatsDayFinishesUnderItsOldJudgeAndItsIdsOutliveIt() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a"), Optional.empty())) {
             int evening = MIDNIGHT - 2;
+            until(() -> leads(ledgers, "a"));
             passTo(ledgers, evening);
             assertAcknowledged(ledgers, 1, plays(1, evening));
             ledgers.judgeOnce = ONCE;

@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.LogEnd;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
@@ -95,6 +96,9 @@ public final class RatisHost implements RaftHost {
         if (replica == null) {
             var link = new GroupLink(peers, groupId, tuning);
             var files = files(link);
+            if (machine instanceof ErasableEntries entries) {
+                files.log().encrypt(entries);
+            }
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
             var gate = new Gate(
                     Environment.SYSTEM,

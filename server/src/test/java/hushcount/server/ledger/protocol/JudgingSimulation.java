@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.state.DayRules;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Stamp;
@@ -285,7 +286,10 @@ class JudgingSimulation implements AutoCloseable {
             }
         };
         waiting++;
-        var request = new Request(workload.rules(), timeMillis, splitChild, random.nextLong(), batches, reply);
+        List<DayRules> news = workload.rules().stream()
+                .filter(rules -> to.committed.standing().rulesOf(rules.day()).isEmpty())
+                .toList();
+        var request = new Request(news, timeMillis, splitChild, random.nextLong(), batches, reply);
         Judging present = to.judging;
         to.mailbox.add(() -> present.submit(request));
     }

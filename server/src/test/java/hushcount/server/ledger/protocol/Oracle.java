@@ -232,6 +232,6 @@ final class Oracle {
 
     /** Once every minute with events is sealed. */
     void compareRows() {
-        assertThat(rows).isEqualTo(reference.counts());
+        assertThat(rows).as("the rows").isEqualTo(reference.counts());
     }
 }

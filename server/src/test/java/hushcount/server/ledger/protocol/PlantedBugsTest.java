@@ -85,7 +85,7 @@ class PlantedBugsTest {
                 super.tellOfLoss(proposer, position);
             }
         };
-        assertThat(firstComplaint(bug)).containsAnyOf("was told", "has an effect", "Event[");
+        assertThat(firstComplaint(bug)).containsAnyOf("was told", "has an effect", "the rows");
     }
 
     /** Rule 4. Try numbers stay in the leader's memory. */
