@@ -68,7 +68,8 @@ final class JudgingOnce implements AutoCloseable {
         for (Copy copy : copies) {
             if (copy.machine instanceof EffectsMachine machine) {
                 machines.add(machine);
-                claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
+                claims.add(
+                        new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
                 budgetBytes += machine.slotBytes();
             }
         }

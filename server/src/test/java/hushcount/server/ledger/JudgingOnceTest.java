@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.store.DayKey;
 import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.view.LedgerShard;
-import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.view.Placement;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
@@ -108,7 +108,8 @@ class JudgingOnceTest {
             restart(ledgers, List.of("a"));
 
             for (LedgerShard half : halves) {
-                assertBothPlaysAreKnown(ledgers, half.id(), event -> half.range().contains(event.listenerHash()));
+                assertBothPlaysAreKnown(
+                        ledgers, half.id(), event -> half.range().contains(event.listenerHash()));
             }
         }
     }
@@ -187,8 +188,10 @@ class JudgingOnceTest {
         assertAcknowledged(ledgers, 1, plays(1, HORIZON - 1));
         // The first day's erasure asks for the snapshot.
         passTo(ledgers, HORIZON);
-        List<String> members = ledgers.current().topology().ledgers().getFirst().placement().members();
-        until(() -> members.stream().noneMatch(id -> dayFilesInSnapshot(ledgers, id).isEmpty()));
+        List<String> members =
+                ledgers.current().topology().ledgers().getFirst().placement().members();
+        until(() ->
+                members.stream().noneMatch(id -> dayFilesInSnapshot(ledgers, id).isEmpty()));
     }
 
     private static void assertBothPlaysAreKnown(BareLedgers ledgers, int shard, Predicate<Event> own) {
@@ -200,7 +203,8 @@ class JudgingOnceTest {
     /** Every listener's play of the same track, with ids that the number fixes. */
     private static List<Event> plays(int number, int minute) {
         return IntStream.range(0, LISTENERS)
-                .mapToObj(user -> new Event(user, (user * 8L + number) * 0x9e3779b97f4a7c15L, Minutes.startMillis(minute), "x"))
+                .mapToObj(user ->
+                        new Event(user, (user * 8L + number) * 0x9e3779b97f4a7c15L, Minutes.startMillis(minute), "x"))
                 .toList();
     }
 
@@ -229,7 +233,9 @@ class JudgingOnceTest {
     private static List<LedgerShard> split(BareLedgers ledgers, int firstMinute) {
         var splitting = new LedgerShard(1, HashRange.ALL, Placement.on(List.of("a")), 0, 2, null);
         ledgers.place(splitting);
-        for (int minute = firstMinute; ledgers.copy("a", 1).orElseThrow().children().isEmpty(); minute++) {
+        for (int minute = firstMinute;
+                ledgers.copy("a", 1).orElseThrow().children().isEmpty();
+                minute++) {
             passTo(ledgers, minute);
         }
         ledgers.place(splitting.halves().toArray(LedgerShard[]::new));
@@ -252,7 +258,8 @@ class JudgingOnceTest {
 
     private static String leaderOf(BareLedgers ledgers) {
         return Eventually.obtain(
-                "a leader", () -> THREE.stream().filter(id -> leads(ledgers, id)).findFirst());
+                "a leader",
+                () -> THREE.stream().filter(id -> leads(ledgers, id)).findFirst());
     }
 
     /** Those of the second day, but for its key. */
