@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class EnvironmentRulesTest {
     private static final DescribedPredicate<JavaClass> PURE = resideInAnyPackage(
                     "hushcount.privacy..",
+                    "hushcount.server.ledger.protocol..",
                     "hushcount.server.ledger.state..",
                     "hushcount.server.ledger.table..",
                     "hushcount.server.counter.tally..")

@@ -53,6 +53,6 @@ final class IdIndex {
     }
 
     private int home(long listenerHash, long id) {
-        return (int) ((id + Long.rotateLeft(listenerHash, 1)) * SPREAD >>> Integer.SIZE) & (cells.length - 1);
+        return (int) (((id + Long.rotateLeft(listenerHash, 1)) * SPREAD) >>> Integer.SIZE) & (cells.length - 1);
     }
 }

@@ -44,7 +44,7 @@ class JudgingTest {
     @EnumSource
     void survivesTheFaultAtEveryStep(Fault fault) throws IOException {
         for (int step = 0; step < STEPS_IN_SWEEP; step++) {
-            try (var simulation = new JudgingSimulation(directory, fault.ordinal())) {
+            try (var simulation = new JudgingSimulation(directory, fault.name().hashCode())) {
                 simulation.runCalmly(STEPS_BEFORE_SWEEP + step);
                 simulation.strike(fault);
                 simulation.runCalmly(60);
