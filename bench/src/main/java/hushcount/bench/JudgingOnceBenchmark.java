@@ -35,7 +35,9 @@ import picocli.CommandLine.Option;
  * One shard's whole day through both ledgers, which take turns entry by entry on one thread. Its processor time includes the
  * kernel's. Raft, TLS and the outbox are left out of both, and so are the snapshots of the ledger that judges twice.
  */
-@Command(name = "judging-once", description = "A day's processor time over a shard's three copies, judging once and twice.")
+@Command(
+        name = "judging-once",
+        description = "A day's processor time over a shard's three copies, judging once and twice.")
 final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int DAY = 20_517;
@@ -90,14 +92,17 @@ final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
 
     private Figures play(DayOfPlays traffic, ThreeCopies once, Ledger twice) {
         Calibration calibration = Calibration.of(Parameters.DEFAULT.withCaps(kind.caps));
-        List<DayRules> news = List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0));
+        List<DayRules> news =
+                List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0));
         SplittableRandom ids = new SplittableRandom(2);
         double judged = 0;
         for (int minute = 0; minute < traffic.byMinute().size(); minute++) {
             long[] plays = traffic.byMinute().get(minute);
             for (int from = 0; from < plays.length; from += eventsAnEntry) {
-                long millis = Minutes.startMillis(Minutes.firstOf(DAY) + minute) + (long) Minutes.MILLIS * from / plays.length;
-                EventBatch batch = DayOfPlays.batch(plays, from, Math.min(plays.length, from + eventsAnEntry), millis, ids);
+                long millis = Minutes.startMillis(Minutes.firstOf(DAY) + minute)
+                        + (long) Minutes.MILLIS * from / plays.length;
+                EventBatch batch =
+                        DayOfPlays.batch(plays, from, Math.min(plays.length, from + eventsAnEntry), millis, ids);
                 once.submit(new Request(news, millis, 0, 1, List.of(batch), this));
                 judgeTwice(twice, new Entry(news, millis, 0, List.of(batch)));
                 news = List.of();

@@ -122,7 +122,8 @@ final class ListenersBenchmark implements Runnable {
                 long time = Minutes.startMillis(Minutes.firstOf(DAY) + minute);
                 long[] plays = traffic.byMinute().get(minute % Tree.MINUTES);
                 for (int from = 0; from < plays.length; from += EVENTS_PER_ENTRY) {
-                    EventBatch batch = DayOfPlays.batch(plays, from, Math.min(plays.length, from + EVENTS_PER_ENTRY), time, ids);
+                    EventBatch batch =
+                            DayOfPlays.batch(plays, from, Math.min(plays.length, from + EVENTS_PER_ENTRY), time, ids);
                     long start = THREADS.getCurrentThreadCpuTime();
                     Ledger.Effects effects = ledger.apply(new Entry(List.of(), time, 0, List.of(batch)));
                     long took = THREADS.getCurrentThreadCpuTime() - start;

@@ -1,8 +1,8 @@
 package hushcount.simulation;
 
-import hushcount.server.ledger.LedgerLimits;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.simulation.machine.Log;
 import java.io.IOException;
 import java.io.PrintWriter;
