@@ -100,7 +100,7 @@ final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
             long[] plays = traffic.byMinute().get(minute);
             for (int from = 0; from < plays.length; from += eventsAnEntry) {
                 long millis = Minutes.startMillis(Minutes.firstOf(DAY) + minute)
-                        + (long) Minutes.MILLIS * from / plays.length;
+                        + Minutes.MILLIS * from / plays.length;
                 EventBatch batch =
                         DayOfPlays.batch(plays, from, Math.min(plays.length, from + eventsAnEntry), millis, ids);
                 once.submit(new Request(news, millis, 0, 1, List.of(batch), this));

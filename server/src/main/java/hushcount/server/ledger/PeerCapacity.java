@@ -7,6 +7,7 @@ import hushcount.server.view.Placement;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class PeerCapacity {
@@ -46,10 +45,9 @@ final class PeerCapacity {
         this.peers = peers;
         peers.register(PeerMethod.ROOM, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
-            for (List<Integer> shards : List.of(fullShards.get(), shardsBehind.get())) {
-                answer.writeVarint(shards.size());
-                shards.forEach(answer::writeVarint);
-            }
+            // No shard has the number 0, so the sign tells the two kinds apart.
+            fullShards.get().forEach(answer::writeSignedVarint);
+            shardsBehind.get().forEach(shard -> answer.writeSignedVarint(-shard));
             return CompletableFuture.completedFuture(answer.toByteArray());
         });
     }
@@ -91,10 +89,13 @@ final class PeerCapacity {
     private Answer read(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "an answer about room");
-        return new Answer(in.readBoolean(), readShards(in), readShards(in), clock.nanoTime());
-    }
-
-    private static Set<Integer> readShards(ByteReader in) {
-        return Stream.generate(in::readVarint).limit(in.readCount()).collect(Collectors.toSet());
+        boolean disk = in.readBoolean();
+        Set<Integer> fullShards = new HashSet<>();
+        Set<Integer> shardsBehind = new HashSet<>();
+        while (in.hasRemaining()) {
+            int shard = (int) in.readSignedVarint();
+            (shard > 0 ? fullShards : shardsBehind).add(Math.abs(shard));
+        }
+        return new Answer(disk, fullShards, shardsBehind, clock.nanoTime());
     }
 }
