@@ -99,8 +99,7 @@ final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
         for (int minute = 0; minute < traffic.byMinute().size(); minute++) {
             long[] plays = traffic.byMinute().get(minute);
             for (int from = 0; from < plays.length; from += eventsAnEntry) {
-                long millis = Minutes.startMillis(Minutes.firstOf(DAY) + minute)
-                        + Minutes.MILLIS * from / plays.length;
+                long millis = Minutes.startMillis(Minutes.firstOf(DAY) + minute) + Minutes.MILLIS * from / plays.length;
                 EventBatch batch =
                         DayOfPlays.batch(plays, from, Math.min(plays.length, from + eventsAnEntry), millis, ids);
                 once.submit(new Request(news, millis, 0, 1, List.of(batch), this));
