@@ -191,7 +191,9 @@ public final class Judging {
     }
 
     private void lead(Epoch own) {
-        for (Request request; (request = urgent.poll()) != null; ) {
+        // A request leaves its queue only once the epoch has it, so that it gets its reply even if this thread fails.
+        for (; !urgent.isEmpty(); urgent.removeFirst()) {
+            Request request = urgent.getFirst();
             own.advance(advanceOf(request));
             own.answerWhenCommitted(request.reply(), List.of());
             own.flush();

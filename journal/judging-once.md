@@ -1,0 +1,115 @@
+# Judging once
+
+**Status.** The new ledger is whole from a producer's batch to the outbox, and runs on real clusters, but only on nodes whose environment has
+`HUSHCOUNT_JUDGE_ONCE=1`. It misses its target for processor time, and its waits have not been measured at size. [What remains](#what-remains) is the list for
+whoever goes on.
+
+## The problem
+
+In 3.0.0 two of a shard's three copies hold every listener in memory, both judge every event as they apply the log, and a restart replays that log. Profiles with heavy
+listeners gave the ledger 57% of a cluster's processor time. `plan` asked for 591 small machines for Tidewell's day, mostly for the second copy's memory. A second fault or a power cut cost 60 to 350 s.
+
+## The design
+
+Only the leader judges, and it does so before it logs. An entry holds *effects*, which say what each counted or tallied event changed, and the rows. Every copy
+puts the effects into immutable files and the rows into its outbox. Listeners are in memory in *slots*, which a copy opens from its files when it wants them.
+The package comment of `ledger.protocol` has the six rules that make this safe.
+
+| Package | Job |
+|---|---|
+| `ledger.slot` | A range of one day's listeners in flat memory. It judges an event, replays effects, and audits the caps. |
+| `ledger.files` | Runs, images and id files, under a key for each day |
+| `ledger.protocol` | `Committed` applies entries, and `Judging` runs ahead of them. No clock, thread or socket. |
+| `ledger` | `EffectsMachine` joins those to Raft, `ShardJudge` gives them threads, and `JudgingOnce` has what a node's shards share. |
+| `ledger.legacy` | Finishes a day that an older format began, behind `UpgradingMachine` |
+
+`Proposer` is unchanged but for one seam, `Proposer.Log`. It still merges batches, paces entries and seals minutes.
+
+An event takes this way on the leader:
+
+1. A *round* takes all waiting requests, and puts their try numbers to the fence.
+2. Each event's id is put to its slot's filter. Other threads look the few suspects up in the files, as of one commit.
+3. The events are judged in the order in which they came. An id is known if the files had it, or if an entry since that commit has it (`Recent`).
+4. The entry is proposed. The verdicts leave when it has been applied at exactly the position that it names.
+
+If the slots do not all fit, steps 2 to 4 are repeated for one range of hashes after another. Seals need no slot, so they pass a round that waits for the disk.
+
+## Choices
+
+Only the rows with figures were measured. The others were decided by reasoning.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| How an effect names its listener | By hash and tag: 36 bytes an effect | By slot and number: 24 bytes. Then new listeners and every halving of a slot must be logged, numbers change at a split, and all copies must cut slots alike. |
+| Who makes checkpoints | Every copy, from committed files. The leader then opens the new image. | The leader writing its open slot would spare it a replay. But that slot is ahead of the log, judging would pause, and the leader would not audit itself. |
+| Waiting for look-ups | The whole round waits | Putting off only the suspects would let a filter, which other listeners fill, reorder a listener's events, and so change which one is capped. |
+| Rows in an entry | Plain keys, in the effects' order | Finished chunks would be cut for each entry, and so be many and small. With plain keys each copy hashes them itself, and can match each row to its effect. That check and the outflow cost 0.035 of one old judge for each copy. |
+| Opening an epoch | When the first request comes | At the election. But a rescued or halted copy must log nothing, and the opening costs only one commit. |
+| Knowing that the lead is lost | From the log alone | Asking the replica. A leader that is deposed and elected again with no other epoch between can simply go on. |
+| What a snapshot is | Hard links, in Raft's own snapshot folder | A manifest with a copying protocol of its own. Links reuse the host's sealing, lending, seeding and watch for damage. Their price is that a copy that falls behind fetches all files again. |
+| When the older format ends | At the first new entry that finds no open day in the old tables | A logged day of the switch needs a new field in the old snapshots. An event that is early for the first new day gets `retry` until midnight, once. |
+| Destroying an old snapshot's key when it is deleted | Not done | A crash before the deletion would leave a snapshot that reads as if today were erased, and a leader would log that horizon. |
+
+## Evidence of safety
+
+`JudgingTest` runs three copies with real slots and files over a log that promises only a common order. Its faults are new and stale leaders, lost terms,
+proposals that are refused, dropped, doubted, repeated or overtaken, crashes, short memory, erasure by the clock, and a split. They strike at random, and each kind also at each of 30
+steps of one run. Every verdict and row is compared with `ReferenceLedger`, which has only hash maps. Refusals leave nothing in the log, so the `Oracle` asks whether the
+reference gave that refusal at some moment between the question and the answer, in the order of the listener's events. `PlantedBugsTest` breaks each of the six rules from outside, and each is caught.
+
+| Check | Result |
+|---|---|
+| The whole-cluster simulation, seeds 0 to 59 and 100 to 159, with tiny limits | No violation. Six seeds run in `bin/test`. |
+| `bench/run faults --seed 1 --duration 5m`, before the log was encrypted | No violation in 11 faults, among them old, damaged, rotten and hung disks, a kill of all, a crash during a move, and a midnight. The shards split from 3 to 6. |
+| `JudgingOnceTest`, on Ratis | Takeover, restart, move, rot, split, warm followers, erasure without a leader, and an upgrade through midnight |
+| `LedgerServiceTest` with the switch on | 15 of 17. The other two test storing and loading copies. |
+
+The simulation's first 24 seeds found one fault. A leader whose node was out of memory refused events for good, since the old cure, making its copy store, does nothing here. Such a leader now hands over.
+
+## Processor time
+
+`bench/run judging-once` plays one shard's day through both ledgers in turns on one thread, without Raft. The target is 0.5 of the old ledger's two judges. These single runs are from a machine at a load above 100, so only the ratios mean anything.
+
+| Run | Leader | Warm follower | Cold follower | Old, both | Ratio, cold; warm |
+|---|---|---|---|---|---|
+| First, 16,000 heavy listeners | 1,967 ns | 868 ns | 627 ns | 2,288 ns | 1.41; 1.62 |
+
+In that first run a listener took 6.2 KB of memory against 14.2 KB, the log 42 bytes an event against 47, and 64.75% of the events counted against 64.22%.
+
+The guess had been 0.46. A profile of 8,000 listeners shows where it went, in units of one old judge, so that the target is 1.0 in all:
+
+| Part | Units |
+|---|---|
+| Checkpoints, three copies: repacking 0.43, replay 0.38, refilling filters 0.35 | 1.41 |
+| Snapshots, three copies. The benchmark took about 20 times too many for so small a shard. | 0.64 |
+| Judging 0.70, and the filters before it 0.10 | 0.80 |
+| A warm follower's replay | 0.16 |
+| Rows and their check, three copies | 0.14 |
+| Look-ups | 0.13 |
+
+So checkpoints are the lever, and even without them and the snapshots a small shard is at 0.54. The old ledger gets dearer as a shard outgrows the caches, so the ratio should be judged at 60,000 listeners.
+
+## What remains
+
+**Before the switch can go**
+
+1. Run the fault checker on more seeds, on five nodes, with `--ordeals` and `--bulk`, and all of `bin/test -Dlong`, with the switch on.
+2. A failed audit stops only the copy that made the checkpoint, and only until its process restarts. The others go on feeding the counters until their own checkpoints. The controller must withhold the release as soon as one copy reports it. No test covers this path yet.
+3. A node that restarts without a controller has no view, and so erases nothing ([N14](bugs/N14.md)). It needs a stored horizon, and then `RaftHost.destroyKeysBefore`.
+4. An older format's snapshot and log are not encrypted. `UpgradingMachine` erases them only with a leader, and does not fold. It has no guard for memory either, though all three copies now load that day.
+5. A whole shard's files are copied to a member that missed more than the log holds, and copying reads them through. Fetch only those that it lacks.
+6. The controller still plans by the old model. It names a storing copy, which the new machine ignores but the feed avoids, and `status` warns about it. Moves go by `neededBytes` and a rule of thumb for the disk, where they should go by `ShardFiles.diskBytes`. `CapPlanner` and `plan` use `ListenerBytes`.
+7. `status` and the metrics show no backlog. A shard refuses events once its leader, or too many followers for a majority, are behind (`LedgerLimits.isBehind`), but the limits are guesses, and the counters' backlog is not asked.
+8. The privacy audit's `Pipeline`, the planted patches and the proof's section on ledgers describe the old judge.
+
+**Then delete** `LedgerMachine`, `ShardMachine`, `Copy.inMemory`, `Load`, `LoadGuard`, `NeededCopies`, `PeerLoads`, `Splits`, `SplitCopier`, `Seed`, `Twin`, `StoringPlanner`, `LoadReserves`, the storing
+role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move `ledger.table`, `Ledger`, `Judge`, `Days`, `Runs`, `Image` and `Rebuild` into `legacy`. Rewrite `docs/architecture.md` and `docs/replication.md`.
+
+**Speed, none of it tried**
+
+- No wait after a fault has been measured at size. A restart no longer reads the snapshot through, except for a sole member, and a lead is handed only to a copy that has finished warming up.
+- Both followers stay warm if there is room. Warming one would halve that cost, but elections would have to favour it.
+- A round waits for all slots, and its look-ups do not overlap with the judging of the round before.
+- Each entry is copied twice as it is encoded, and its buffers are new. Rows are not summed before they are logged.
+- `Outflow` cuts chunks by constants of the program. For rolling upgrades they must be in the day's rules.
+- On one core, opening slots competes with judging at the same urgency.
