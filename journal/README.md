@@ -67,4 +67,5 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
 | | [leaks-review.md](leaks-review.md) | A check of the mended wrong answers and leaks, and of two loosened tests |
 | | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |
+| | [test-queue.md](test-queue.md) | Running the tests of all modules from one queue |
 | | [runs-of-1.0.0.md](runs-of-1.0.0.md) | The figures of the first release, on one machine and on many |

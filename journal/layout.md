@@ -50,3 +50,19 @@ programs import `hushcount.wire.Verdicts`.
 
 `LedgerService`, `ControllerLeader`, `ControllerLink`, `Supervisor`, `IngestService` and `PeerFeed` still have several jobs each. Pushed
 rows and cells will replace much of them, so they were left.
+
+## Dividing the large packages
+
+`control` had 81 files, `raft` 68 and `read` 47, each in one flat package. They were divided by idea in one step, by a throwaway program on javac's syntax trees that moved the files, added the
+imports and made public only what another package uses. About 25 members are public only for tests in another package. A dozen references ran against the layers, and each had a small cure:
+
+| Reference | Cure |
+|---|---|
+| A replica's standing named `Gate.State` | `GateState` stands alone |
+| The log took all of `ReplicaParts` | It takes its files, its tuning and a pool |
+| The reports' inbox named `Protocol.Heartbeat` | `Heartbeat` lies with the reports |
+| The planner asked `Calendar` whether counting had resumed | `ControllerState` answers |
+| Five constants lay above their users | They moved down |
+
+`ArchitectureTest` now refuses any cycle among the server's packages. A rule that selects classes by a pattern on their package goes on passing when they move, since other classes still match it:
+the one that keeps clocks out of the controller's state machines had to be mended by hand.

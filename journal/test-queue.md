@@ -1,0 +1,25 @@
+# One queue for all tests
+
+## The problem
+
+CI took 33 minutes on 32 cores. Maven tests a module only after those that it depends on, in five JVMs, so the server's, the commands' and the benchmarks' tests ran in series,
+and each module ended with one long class beside idle cores. The browser tests came after all of them.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| More forks | Leaves the chain of modules, and each one's tail. Not tried. |
+| One Maven module that scans all test jars | One working directory, classpath and JUnit configuration for all, where the modules need different ones. It cannot divide a class. Not tried. |
+| JUnit's console launcher under `xargs` | Selects methods only by name, so the division would have to be kept by hand. Not tried. |
+| A small runner on JUnit's launcher | Chosen: `hushcount.fixtures.queue`. |
+
+An end-to-end class is given three cores and any other two, since many tests wait for real time-outs and a starved one may fail.
+
+## What went wrong
+
+- Jobs were first ordered by the time of a part. A class that cannot be divided then started late, and ran alone at the end. They are ordered by the whole class's time now.
+- Classes that share an instance were kept whole at first. The longest of them, `ConnectorIT`, shares only a broker, and took 950 s of a run of 1,352 s on a busy machine.
+- A parameterized method is not divided. The simulation's classes are one such method each, and take 5 to 8 minutes on a busy machine.
+- Maven keeps classes that `bin/build` compiled without Error Prone, so `bin/test` after `bin/build` did not check them. It now makes Maven compile again.
+- Unit tests and whole nodes now run together, and a unit test could have taken the port of a node that was down. Their ranges are apart.
