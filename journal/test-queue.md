@@ -23,3 +23,10 @@ An end-to-end class is given three cores and any other two, since many tests wai
 - A parameterized method is not divided. The simulation's classes are one such method each, and take 5 to 8 minutes on a busy machine.
 - Maven keeps classes that `bin/build` compiled without Error Prone, so `bin/test` after `bin/build` did not check them. It now makes Maven compile again.
 - Unit tests and whole nodes now run together, and a unit test could have taken the port of a node that was down. Their ranges are apart.
+
+## What the busier runs found
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Seed 102 of the simulation did not settle | A node whose disk had been freed was passed over for ten minutes | [H71](bugs/H71.md) |
+| `WithholdingIT` got 503 from the surviving node | A node that could not join the controller logged its reason once a minute, also when it had changed. The test waited that minute for the new reason, and the survivor's tokens lapsed meanwhile. | A changed reason is logged within 3 s (`StuckWarnings`). The test is unchanged. |

@@ -53,9 +53,6 @@ public final class ControllerService implements AutoCloseable {
     private static final Duration IDLE_STEP = Duration.ofMillis(100);
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
 
-    private static final Duration FIRST_WARNING = Duration.ofSeconds(10);
-    private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
-
     private interface Answering {
         Object answer(ControllerLeader leadership) throws ExecutionException, InterruptedException, TimeoutException;
     }
@@ -85,7 +82,7 @@ public final class ControllerService implements AutoCloseable {
     private volatile long tenureTerm;
 
     private long followedRoster;
-    private long warnAtNanos;
+    private final StuckWarnings warnings = new StuckWarnings();
 
     public ControllerService(
             Environment env,
@@ -99,7 +96,7 @@ public final class ControllerService implements AutoCloseable {
             CounterReader counters,
             KnownKeysDrafter drafter) {
         this.env = env;
-        warnAtNanos = env.nanoTime() + FIRST_WARNING.toNanos();
+        warnings.noteWorking(env.nanoTime());
         this.survivorCheck = survivorCheck;
         this.counters = counters;
         this.drafter = drafter;
@@ -322,15 +319,17 @@ public final class ControllerService implements AutoCloseable {
         Replica local = replica;
         long now = env.nanoTime();
         if (rosters.confirmed() && (local == null || ready())) {
-            warnAtNanos = now + FIRST_WARNING.toNanos();
-        } else if (now - warnAtNanos > 0) {
-            warnAtNanos = now + BETWEEN_WARNINGS.toNanos();
+            warnings.noteWorking(now);
+            return;
+        }
+        String reason = local == null
+                ? "it has no leader, or most of those nodes do not answer"
+                : String.valueOf(local.status().problem());
+        if (warnings.take(reason, now)) {
             LOG.warn(
                     "This node cannot join the controller of {}: {}",
                     rosters.current().controller().members(),
-                    local == null
-                            ? "it has no leader, or most of those nodes do not answer"
-                            : local.status().problem());
+                    reason);
         }
     }
 
