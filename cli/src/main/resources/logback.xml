@@ -8,6 +8,7 @@
     </encoder>
   </appender>
   <logger name="hushcount" level="${hushcount.log.level:-WARN}"/>
+  <logger name="hushcount.server.http.ReadLog" level="${hushcount.log.reads:-INFO}"/>
   <logger name="org.apache.ratis" level="${hushcount.log.raft:-ERROR}"/>
   <!-- Only the connection's troubles are news. The rest ends in a failure, which the command reports. -->
   <logger name="org.apache.kafka" level="${hushcount.log.kafka:-OFF}"/>

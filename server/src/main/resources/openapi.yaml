@@ -358,7 +358,7 @@ paths:
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with its rate in reads a second.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}
@@ -487,7 +487,8 @@ components:
             properties:
               field: {type: [string, "null"]}
               columns: {type: array, items: {enum: [title, artist, album, label, released]}}
-              rows: {type: integer}
+              rows: {description: Null for a token with a scope., type: [integer, "null"]}
+              where: {description: "The token's scope, if it has one.", type: object, additionalProperties: {type: array, items: {type: string}}}
               stored: {type: [string, "null"], format: date-time}
     Rows:
       description: Rows. Only JSON has the members beside them.
@@ -644,6 +645,7 @@ components:
         days: {type: integer}
         epsilon: {type: number}
         delta: {type: number}
+        ceiling: {description: "The most that a day's budget can ever be set to, if the cluster was created with that.", type: object, properties: {epsilon: {type: number}, delta: {type: number}}}
         complete: {type: boolean, description: "If false, epsilon and delta may be too small."}
         unrecorded_days:
           type: array

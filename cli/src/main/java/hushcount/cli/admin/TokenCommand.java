@@ -1,5 +1,9 @@
 package hushcount.cli.admin;
 
+import hushcount.formats.Json;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
 import hushcount.server.admin.AdminRequest;
@@ -51,6 +55,8 @@ final class TokenCommand {
             @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d (default: never).")
                     @Nullable
                     Duration life,
+            @Option(names = "--where", paramLabel = "NAME=VALUE", description = "An analyst reads only keys with this label, artist, album or key field. Repeat a name to allow several values.") @Nullable List<String> where,
+            @Option(names = "--see-ahead", description = "An analyst reads the catalogue's records before their release. A label's token always reads its own.") boolean seeAhead,
             @Option(
                             names = "--rate",
                             paramLabel = "N/s",
@@ -59,9 +65,9 @@ final class TokenCommand {
                     @Nullable
                     Integer rate)
             throws IOException {
-        Grant grant = Grant.USUAL.atRate(rate);
+        Grant grant = grantOf(where == null ? List.of() : where, seeAhead, rate);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
-            throw Failure.misuse("--rate is for an analyst's token");
+            throw Failure.misuse("--where, --see-ahead and --rate are for an analyst's token");
         }
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
@@ -70,14 +76,31 @@ final class TokenCommand {
         System.out.println(secret);
     }
 
-    @Command(name = "list", header = "List the tokens' names, roles and ends.")
+    private static Grant grantOf(List<String> conditions, boolean seeAhead, @Nullable Integer rate) {
+        Map<String, List<String>> where = new HashMap<>();
+        for (String condition : conditions) {
+            String[] parts = condition.split("=", 2);
+            if (parts.length < 2) {
+                throw Failure.misuse("'" + condition + "' is not NAME=VALUE, such as label=Harbour");
+            }
+            where.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
+        }
+        try {
+            return new Grant(where, seeAhead, rate);
+        } catch (IllegalArgumentException e) {
+            throw Failure.misuse(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Command(name = "list", header = "List the tokens' names, roles, ends and grants.")
     void list() throws IOException {
-        Table table = new Table(List.of("name", "role", "expires"));
+        Table table = new Table(List.of("name", "role", "expires", "grant"));
         for (JsonNode token : admin.request(new AdminRequest.ListTokens()).required("tokens")) {
             table.add(
                     token.required("name").asString(),
                     token.required("role").asString().toLowerCase(Locale.ROOT),
-                    token.path("expires").asString("never"));
+                    token.path("expires").asString("never"),
+ token.has("grant") ? Json.MAPPER.treeToValue(token.get("grant"), Grant.class) : "");
         }
         System.out.println(table);
     }

@@ -1,5 +1,6 @@
 package hushcount.cli.local;
 
+import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
@@ -68,6 +69,7 @@ public final class LocalCluster implements AutoCloseable {
         private int nodes = 3;
         private @Nullable Integer port;
         private Settings settings = Settings.DEFAULT;
+        private @Nullable Ceiling ceiling;
         private @Nullable Instant testClock;
         private boolean tls;
         private List<String> javaOptions = List.of();
@@ -94,6 +96,11 @@ public final class LocalCluster implements AutoCloseable {
 
         public Builder settings(Settings first) {
             settings = first;
+            return this;
+        }
+
+        public Builder ceiling(@Nullable Ceiling limit) {
+            ceiling = limit;
             return this;
         }
 
@@ -128,7 +135,7 @@ public final class LocalCluster implements AutoCloseable {
                 ClusterDirectory directory = new ClusterDirectory(dir);
                 boolean resuming = directory.exists();
                 if (!resuming) {
-                    directory.create(addresses(), settings, testClock, !tls);
+                    directory.create(addresses(), settings, ceiling, testClock, !tls);
                 }
                 cluster = new LocalCluster(this, directory, lock);
                 cluster.launch(resuming);

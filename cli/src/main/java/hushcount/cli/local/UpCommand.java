@@ -1,5 +1,6 @@
 package hushcount.cli.local;
 
+import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -64,7 +65,7 @@ public final class UpCommand implements Callable<Integer> {
                 .nodes(nodes == null ? DEFAULT_NODES : nodes)
                 .port(port == null ? Hosts.DEFAULT_PORT : port)
                 .settings(settings)
-                .testClock(creation.testClock())
+                .ceiling(creation.ceiling()).testClock(creation.testClock())
                 .patience(START_PATIENCE)
                 .start()) {
             for (LocalNode node : cluster.nodes()) {
@@ -115,6 +116,9 @@ public final class UpCommand implements Callable<Integer> {
         }
         if (port != null && port != genesis.nodes().getFirst().port()) {
             System.err.println("--port is ignored: a node keeps its ports.");
+        }
+        if (creation.ceiling() instanceof Ceiling asked && !asked.equals(genesis.ceiling())) {
+            throw new Failure("this cluster was created with another ceiling, or none, and that never changes");
         }
         if (creation.hasConfig() && !settings.equals(genesis.settings())) {
             System.err.println("--config is ignored: 'admin config apply' changes a cluster's settings.");

@@ -1,5 +1,6 @@
 package hushcount.cli.setup;
 
+import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
@@ -69,7 +70,7 @@ public record ClusterDirectory(Path root) {
         }
     }
 
-    public void create(List<NodeAddress> nodes, Settings settings, @Nullable Instant testClock, boolean plainHttp)
+    public void create(List<NodeAddress> nodes, Settings settings, @Nullable Ceiling ceiling, @Nullable Instant testClock, boolean plainHttp)
             throws IOException {
         if (exists()) {
             throw new Failure(
@@ -82,7 +83,7 @@ public record ClusterDirectory(Path root) {
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
-        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli());
+        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli()).under(ceiling);
 
         // Written aside, so that an interrupted run leaves no half of a cluster.
         ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));

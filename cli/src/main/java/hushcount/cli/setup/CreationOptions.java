@@ -1,5 +1,6 @@
 package hushcount.cli.setup;
 
+import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Failure;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
@@ -29,6 +30,28 @@ public final class CreationOptions {
                     + " only by 'admin clock'. Only a test cluster accepts an epsilon above 20.")
     @Nullable
     Instant testClock;
+
+    @Option(names = "--max-epsilon", paramLabel = "EPSILON", description = "A ceiling on privacy.epsilon, which no operator can raise later.")
+    @Nullable
+    Double maxEpsilon;
+
+    @Option(names = "--max-delta", paramLabel = "DELTA", description = "The same for privacy.delta.")
+    @Nullable
+    Double maxDelta;
+
+    /** Null if none is asked for. The first settings must be under it. */
+    public @Nullable Ceiling ceiling() throws IOException {
+        if (maxEpsilon == null && maxDelta == null) {
+            return null;
+        }
+        try {
+            Ceiling ceiling = new Ceiling(maxEpsilon, maxDelta);
+            ceiling.check(settings());
+            return ceiling;
+        } catch (IllegalArgumentException e) {
+            throw Failure.misuse(String.valueOf(e.getMessage()));
+        }
+    }
 
     public boolean hasConfig() {
         return config != null;

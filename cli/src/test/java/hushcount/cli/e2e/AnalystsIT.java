@@ -1,5 +1,8 @@
 package hushcount.cli.e2e;
 
+import hushcount.formats.Json;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Ceiling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
@@ -45,6 +48,7 @@ class AnalystsIT {
         cluster = LocalCluster.builder(dir.resolve("cluster"))
                 .nodes(1)
                 .settings(SettingsToml.parse(SETTINGS))
+                .ceiling(new Ceiling(1e7, 1e-9))
                 .testClock(TIMES.getFirst())
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
@@ -102,6 +106,44 @@ class AnalystsIT {
 
         assertThat(work.resolve("slow").toFile().list()).hasSize(8);
         run("admin token create feed --role ingest --rate 1/s").isMisuse("analyst");
+    }
+
+    @Test
+    void aLabelsTokenReadsItsOwnTracksAndItsReadsAreLogged() throws IOException {
+        String token = run("admin token create harbour --role analyst --where label=Harbour").ok().strip();
+
+        assertThat(as(token, "top").ok()).contains("Déjà Vu").doesNotContain("t2", "t3");
+        assertThat(as(token, "export --key track --format csv").ok().lines()).hasSize(2);
+        as(token, "get label=Rival --group-by album").failsWith("The catalogue has no track with label");
+        as(token, "get track=t2").failsWith("no key {track=t2}");
+
+        assertThat(run("admin token list").ok()).containsPattern("harbour +analyst +never +--where label=Harbour");
+        assertThat(run("admin audit").ok()).contains("harbour for role analyst with --where label=Harbour");
+        assertThat(Files.readString(cluster.nodes().getFirst().directory().root().resolve("node.log")))
+                .contains("ReadLog: harbour 200 GET /v1/top", "ReadLog: harbour 404 GET /v1/counts?track=t2")
+                .doesNotContain(token);
+    }
+
+    @Test
+    void anUnreleasedAlbumIsSeenOnlyByThoseWhoSeeAhead() {
+        String token = run("admin token create planner --role analyst --see-ahead").ok().strip();
+
+        assertThat(rows("get label=Rival --group-by album", "album")).containsExactly("Low Tide");
+        assertThat(run("top --search secret").ok()).doesNotContain("t3");
+        assertThat(as(token, "top --search secret").ok()).contains("High Tide");
+    }
+
+    @Test
+    void noOperatorRaisesTheBudgetAboveTheCeiling() throws IOException {
+        for (String higher : List.of("privacy.epsilon = 2e7", "privacy.delta = 1e-8")) {
+            run("admin config apply", Files.writeString(work.resolve("higher.toml"), higher)).failsWith("above the ceiling");
+        }
+        run("admin config apply", Files.writeString(work.resolve("same.toml"), SETTINGS)).ok();
+        assertThat(cluster.api(Role.ANALYST).read("/v1/privacy/budget").require().at("/ceiling/delta").asDouble()).isEqualTo(1e-9);
+
+        Cli.in(work).run("init", "--hosts", "127.0.0.1", "--max-epsilon", 1).isMisuse("above the ceiling");
+        Cli.in(work).run("init", "--hosts", "127.0.0.1", "--max-epsilon", 3, "--dir", "capped").ok();
+        assertThat(Json.MAPPER.readTree(work.resolve("capped/nodes/n1/node.json")).at("/genesis/ceiling/epsilon").asDouble()).isEqualTo(3);
     }
 
     private static String plays(int listeners, Instant time, String key) {

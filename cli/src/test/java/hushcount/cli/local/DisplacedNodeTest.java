@@ -18,7 +18,7 @@ class DisplacedNodeTest {
     void aNodeThatTookAFoundersPortsIsStartedInItsPlace(@TempDir Path root) throws IOException {
         ClusterDirectory directory = new ClusterDirectory(root);
         List<NodeAddress> founders = Hosts.parseAll(List.of(Hosts.LOOPBACK, Hosts.LOOPBACK));
-        directory.create(founders, Settings.DEFAULT, null, true);
+        directory.create(founders, Settings.DEFAULT, null, null, true);
         NodeAddress heir =
                 new NodeAddress("n3", Hosts.LOOPBACK, founders.getLast().port(), "");
         directory.addNode(heir, List.of(founders.getFirst(), heir));

@@ -63,6 +63,10 @@ public final class Catalogue {
     private final Bytes file;
     private final Summary summary;
     private final int firstIndex;
+    private final Scope scope;
+    /** This one, without its scope. */
+    private final Catalogue whole;
+
     private volatile List<Row> lastFound = List.of();
 
     private Catalogue(String id, Bytes file, Summary summary, int firstIndex) {
@@ -70,6 +74,36 @@ public final class Catalogue {
         this.file = file;
         this.summary = summary;
         this.firstIndex = firstIndex;
+        scope = Scope.ALL;
+        whole = this;
+    }
+
+    private Catalogue(Catalogue whole, Scope scope) {
+        id = whole.id;
+        file = whole.file;
+        summary = whole.summary;
+        firstIndex = whole.firstIndex;
+        this.scope = scope;
+        this.whole = whole;
+    }
+
+    /** The same catalogue, as if it had only the rows that the scope shows. */
+    public Catalogue within(Scope narrower) {
+        return narrower.equals(Scope.ALL) ? whole : new Catalogue(whole, narrower);
+    }
+
+    public Scope scope() {
+        return scope;
+    }
+
+    /** Whether its reader may look a key up. Where she may read any key, an unreleased one reads like any other. */
+    public boolean allowsLookUp(Map<String, String> key) {
+        return scope.includes(key, whole);
+    }
+
+    /** Whether an answer may name a key to its reader unasked. */
+    public boolean allowsListing(Map<String, String> key) {
+        return scope.includes(key, whole) && !scope.isEmbargoed(key, whole);
     }
 
     /** The view's catalogue, which may be {@link #EMPTY}, unless this node has no copy of it yet. */
@@ -129,6 +163,10 @@ public final class Catalogue {
 
     /** In the order in which they were stored; none if the item is not here. */
     public List<Row> rowsOf(String item) {
+        if (!scope.equals(Scope.ALL)) {
+            List<Row> all = whole.rowsOf(item);
+            return all.size() == 1 && scope.shows(all.getFirst()) ? all : all.stream().filter(scope::shows).toList();
+        }
         // Listed rows come in the order of their keys, so an item's regions follow each other.
         List<Row> rows = lastFound;
         if (rows.isEmpty() || !rows.getFirst().item.equals(item)) {
@@ -157,11 +195,11 @@ public final class Catalogue {
     /** Among the rows with these details. A set of the items seen so far could outgrow the heap. */
     private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
         Row row = rowAt(offset);
-        return row.has(wanted)
+        return row.has(wanted) && scope.shows(row)
                 && find(0, row.item)
                         .takeWhile(earlier -> earlier < offset)
                         .mapToObj(this::rowAt)
-                        .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted));
+                        .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted) && scope.shows(earlier));
     }
 
     public Stream<String> items() {

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.Access;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -21,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, describes and removes the catalogue. */
-record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueStore store) {
+record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
 
     List<Route> routes() {
@@ -32,12 +33,16 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
     }
 
     private void describe(Exchange exchange) {
-        Catalogue catalogue = catalogues.current();
+        Catalogue catalogue = access.catalogue(exchange.token());
         StoredCatalogue stored = releases.view().schedule().catalogue();
         Map<String, @Nullable Object> answer = new LinkedHashMap<>();
         answer.put("field", catalogue.rows() == 0 ? null : catalogue.field());
         answer.put("columns", catalogue.columns());
-        answer.put("rows", catalogue.rows());
+        Map<String, List<String>> where = exchange.token().grant().where();
+        answer.put("rows", where.isEmpty() ? catalogue.rows() : null);
+        if (!where.isEmpty()) {
+            answer.put("where", where);
+        }
         answer.put("stored", stored != null && stored.file().equals(catalogue.id()) ? stored.stored() : null);
         exchange.reply().json(answer);
     }

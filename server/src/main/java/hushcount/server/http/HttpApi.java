@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.Access;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.admin.ControllerClient;
@@ -72,22 +73,22 @@ public final class HttpApi implements AutoCloseable {
             PrometheusRegistry registry)
             throws IOException {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
-        Catalogues catalogues = new Catalogues(releases, catalogue);
+        Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
-                        new ReadEndpoints(views, releases, counters, catalogues).routes(),
-                        new ReleaseStream(views, releases, counters, catalogues).routes(),
+                        new ReadEndpoints(views, releases, access, config.genesis().ceiling()).routes(),
+                        new ReleaseStream(views, releases, access).routes(),
                         new OperatorEndpoints(
                                         releases,
                                         controller,
-                                        new CapFit(Environment.SYSTEM, counters),
+                                        new CapFit(Environment.SYSTEM, counters), config.genesis().ceiling(),
                                         ingest,
                                         awaitTime,
                                         views,
                                         health,
                                         registry)
                                 .routes(),
-                        new CatalogueEndpoints(releases, catalogues, catalogue).routes(),
+                        new CatalogueEndpoints(releases, access, catalogue).routes(),
                         new BackupEndpoints(backups).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)

@@ -1,5 +1,12 @@
 package hushcount.server.http;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.settings.Settings;
+import hushcount.server.identity.Token;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Ceiling;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
@@ -65,6 +72,7 @@ final class OperatorEndpoints {
     private final Releases releases;
     private final ControllerClient controller;
     private final CapFit capFit;
+    private final @Nullable Ceiling ceiling;
     private final IngestService ingest;
     private final LongFunction<CompletableFuture<Void>> awaitTime;
     private final ClusterView views;
@@ -75,6 +83,7 @@ final class OperatorEndpoints {
             Releases releases,
             ControllerClient controller,
             CapFit capFit,
+@Nullable Ceiling ceiling,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
             ClusterView views,
@@ -83,6 +92,7 @@ final class OperatorEndpoints {
         this.releases = releases;
         this.controller = controller;
         this.capFit = capFit;
+        this.ceiling = ceiling;
         this.ingest = ingest;
         this.awaitTime = awaitTime;
         this.views = views;
@@ -165,6 +175,11 @@ final class OperatorEndpoints {
     private void admin(Exchange exchange) throws IOException, InterruptedException {
         AdminRequest request =
                 parse(exchange.segment(), exchange.body(1, HEAP_PER_BYTE).readAllBytes());
+        switch (request) {
+            case AdminRequest.ApplyConfig(Settings settings) -> requireUnderCeiling(settings);
+            case AdminRequest.CreateToken(Token token) -> requireKnownNames(token.grant());
+            default -> {}
+        }
         JsonNode answer = Waiting.await(
                 Environment.SYSTEM,
                 controller.admin(exchange.token().name(), request),
@@ -183,6 +198,26 @@ final class OperatorEndpoints {
                     "The clock was moved, but not every ledger has followed yet. Ask again.");
         }
         exchange.reply().json(answer);
+    }
+
+    private void requireUnderCeiling(Settings settings) {
+        try {
+            if (ceiling != null) {
+                ceiling.check(settings);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(400, e.getMessage() + ".");
+        }
+    }
+
+    /** A token with a misspelt name would see nothing, and its holder could not tell why. */
+    private void requireKnownNames(Grant grant) {
+        Set<String> known = new TreeSet<>(Catalogue.DETAILS);
+        known.remove(Catalogue.RELEASED);
+        known.addAll(releases.keyFields());
+        if (!known.containsAll(grant.where().keySet())) {
+            throw new Refusal(400, "A token's where takes only these names: " + String.join(", ", known) + ".");
+        }
     }
 
     private static AdminRequest parse(String action, byte[] body) {

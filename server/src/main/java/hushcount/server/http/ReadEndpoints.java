@@ -1,5 +1,9 @@
 package hushcount.server.http;
 
+import tools.jackson.databind.node.ObjectNode;
+import hushcount.formats.Json;
+import hushcount.server.identity.Ceiling;
+import hushcount.server.read.Access;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
@@ -49,15 +53,15 @@ final class ReadEndpoints {
 
     private final ClusterView views;
     private final Releases releases;
-    private final CounterReader counters;
-    private final Catalogues catalogues;
+    private final Access access;
+    private final @Nullable Ceiling ceiling;
     private final PrivacyReport privacy;
 
-    ReadEndpoints(ClusterView views, Releases releases, CounterReader counters, Catalogues catalogues) {
+    ReadEndpoints(ClusterView views, Releases releases, Access access, @Nullable Ceiling ceiling) {
         this.views = views;
         this.releases = releases;
-        this.counters = counters;
-        this.catalogues = catalogues;
+        this.access = access;
+        this.ceiling = ceiling;
         privacy = new PrivacyReport(releases);
     }
 
@@ -107,8 +111,8 @@ final class ReadEndpoints {
         LocalTimes times = LocalTimes.in(query.option("zone"));
         Integer minute = times.release(query.option("minute"));
         String since = query.option("since");
-        Catalogue catalogue = catalogues.current();
-        Function<Release, Table> lookUp = release -> lookUps(exchange, catalogue, release.minute())
+        Catalogue catalogue = access.catalogue(exchange.token());
+        Function<Release, Table> lookUp = release -> lookUps(exchange, release.minute())
                 .one(named(exchange, release), times.since(since, release), query.fields());
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
@@ -152,7 +156,7 @@ final class ReadEndpoints {
         send(
                 exchange,
                 PeriodStarts.addTo(
-                        lookUps(exchange, catalogues.current(), timeline.lastMinute())
+                        lookUps(exchange, timeline.lastMinute())
                                 .series(timeline, query.fields()),
                         timeline),
                 format);
@@ -263,23 +267,19 @@ final class ReadEndpoints {
         send(exchange, listings(exchange, release).risers(release, period, query.selection(), n), format);
     }
 
-    private LookUps lookUps(Exchange exchange, Catalogue catalogue, int minute) {
-        return new LookUps(Environment.SYSTEM, counters.forRequest(minute), catalogue, new ReadRoom(exchange));
+    private LookUps lookUps(Exchange exchange, int minute) {
+        return access.lookUps(exchange.token(), minute, new ReadRoom(exchange));
     }
 
     private LookUps lookUps(Exchange exchange, KeyListBody body, int minute) {
         ReadRoom room = new ReadRoom(exchange);
         // The blocks that the body was joined from are gone.
         room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());
-        return new LookUps(Environment.SYSTEM, counters.forRequest(minute), catalogues.current(), room);
+        return access.lookUps(exchange.token(), minute, room);
     }
 
     private Listings listings(Exchange exchange, Release release) {
-        return new Listings(
-                Environment.SYSTEM,
-                counters.forRequest(release.minute()),
-                catalogues.current(),
-                new ReadRoom(exchange));
+        return access.listings(exchange.token(), release.minute(), new ReadRoom(exchange));
     }
 
     private void privacy(Exchange exchange) {
@@ -294,7 +294,8 @@ final class ReadEndpoints {
         int to = Objects.requireNonNullElseGet(query.day("to"), privacy::today);
         Integer from = query.day("from");
         query.requireNoMore();
-        exchange.reply().json(privacy.ofDays(from, to));
+        ObjectNode spent = Json.MAPPER.valueToTree(privacy.ofDays(from, to));
+        exchange.reply().json(ceiling == null ? spent : spent.putPOJO("ceiling", ceiling));
     }
 
     /** @param minute null for the latest */

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.Access;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -34,14 +35,12 @@ final class ReleaseStream {
 
     private final ClusterView views;
     private final Releases releases;
-    private final CounterReader counters;
-    private final Catalogues catalogues;
+    private final Access access;
 
-    ReleaseStream(ClusterView views, Releases releases, CounterReader counters, Catalogues catalogues) {
+    ReleaseStream(ClusterView views, Releases releases, Access access) {
         this.views = views;
         this.releases = releases;
-        this.counters = counters;
-        this.catalogues = catalogues;
+        this.access = access;
     }
 
     List<Route> routes() {
@@ -58,7 +57,7 @@ final class ReleaseStream {
         if (selection == null) {
             query.requireNoMore();
         } else {
-            selection.checkIn(releases.view(), from, catalogues.current());
+            selection.checkIn(releases.view(), from, access.catalogue(exchange.token()));
         }
         Reply reply = exchange.reply();
         reply.requireChunks();
@@ -117,11 +116,7 @@ final class ReleaseStream {
     private long writeRows(Exchange exchange, Release release, Selection selection)
             throws IOException, InterruptedException {
         awaitRoom(exchange);
-        long rows = new Listings(
-                        Environment.SYSTEM,
-                        counters.forRequest(release.minute()),
-                        catalogues.current(),
-                        new ReadRoom(exchange))
+        long rows = access.listings(exchange.token(), release.minute(), new ReadRoom(exchange))
                 .all(release, selection, true)
                 .writeTo(exchange.reply(), RowFormat.NDJSON);
         exchange.reply().endTurn();

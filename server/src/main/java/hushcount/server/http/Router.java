@@ -108,6 +108,7 @@ final class Router extends Handler.Abstract {
         }
         seconds.labelValues(name, Integer.toString(response.getStatus()))
                 .observe((System.nanoTime() - startNanos) / 1e9);
+        ReadLog.write(request, response.getStatus());
         reply.finish(callback);
         return true;
     }
@@ -141,6 +142,7 @@ final class Router extends Handler.Abstract {
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
             tokens.requireClaimed();
         }
+        ReadLog.noteStart(request, route, token);
         limits.admitRead(token);
         Connection connection = request.getConnectionMetaData().getConnection();
         try (Admission.Ticket ticket = lanes.of(lane).enter(token.name())) {

@@ -1,5 +1,6 @@
 package hushcount.server.identity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.settings.Settings;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the first settings
  * @param tokens the first tokens
  * @param testClockMillis where a test cluster's clock starts; null on the real clock
+ * @param ceiling null if the cluster was created without one
  */
 public record Genesis(
         String clusterId,
@@ -27,7 +29,8 @@ public record Genesis(
         List<NodeAddress> nodes,
         Settings settings,
         List<Token> tokens,
-        @Nullable Long testClockMillis) {
+        @Nullable Long testClockMillis,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ceiling ceiling) {
     public static final int LARGEST_CONTROLLER = 5;
 
     /** Fewer shards cost less, but these must serve whichever nodes are added during the first day. */
@@ -54,6 +57,17 @@ public record Genesis(
 
     public Genesis {
         settings.checkFor(testClockMillis != null);
+        if (ceiling != null) {
+            ceiling.check(settings);
+        }
+    }
+
+    public Genesis(String clusterId, HashKey listenerKey, HashKey eventKey, HashKey countKey, int counterShards, List<NodeAddress> nodes, Settings settings, List<Token> tokens, @Nullable Long testClockMillis) {
+        this(clusterId, listenerKey, eventKey, countKey, counterShards, nodes, settings, tokens, testClockMillis, null);
+    }
+
+    public Genesis under(@Nullable Ceiling limit) {
+        return new Genesis(clusterId, listenerKey, eventKey, countKey, counterShards, nodes, settings, tokens, testClockMillis, limit);
     }
 
     public static Genesis create(

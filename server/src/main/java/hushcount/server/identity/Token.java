@@ -37,7 +37,7 @@ public record Token(
         }
         grant = Objects.requireNonNullElse(grant, Grant.USUAL);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
-            throw new IllegalArgumentException("only an analyst's token can have limits of its own");
+            throw new IllegalArgumentException("only an analyst's token can have a grant");
         }
     }
 

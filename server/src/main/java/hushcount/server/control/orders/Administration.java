@@ -1,5 +1,7 @@
 package hushcount.server.control.orders;
 
+import hushcount.server.identity.Grant;
+import java.util.TreeMap;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -396,15 +398,20 @@ public record Administration(
                         .with(state.policy().withoutRevoked(token)),
                 "create-token " + token.name() + " for role "
                         + token.role().name().toLowerCase(Locale.ROOT)
-                        + (token.expires() == null ? "" : " until " + token.expires()),
+                        + (token.expires() == null ? "" : " until " + token.expires())
+ + (token.grant().equals(Grant.USUAL) ? "" : " with " + token.grant()),
                 answer);
     }
 
     private static Map<String, Object> describe(Token token) {
-        Instant expires = token.expires();
-        return expires == null
-                ? Map.of("name", token.name(), "role", token.role())
-                : Map.of("name", token.name(), "role", token.role(), "expires", expires);
+        Map<String, Object> members = new TreeMap<>(Map.of("name", token.name(), "role", token.role()));
+        if (token.expires() != null) {
+            members.put("expires", token.expires());
+        }
+        if (!token.grant().equals(Grant.USUAL)) {
+            members.put("grant", token.grant());
+        }
+        return members;
     }
 
     private Decision revokeToken(String name) {

@@ -1,5 +1,12 @@
 package hushcount.server.counter.query;
 
+import hushcount.server.catalogue.Scope;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Collections;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
 import java.util.List;
@@ -13,8 +20,10 @@ import java.util.stream.Stream;
  * @param fields the values that fields must have, by their position in that key
  * @param words to be found among the fields and the details of the item
  * @param catalogue the id of the one that gives the items' details; empty if they are not to be read
- * @param itemField the position of its field in the key
+ * @param itemField the position of its field in the key; negative if the key lacks it
  * @param details the values that one of the item's rows must have; an item without rows has only empty ones
+ * @param scope what the reader may see, of the keys and of the catalogue
+ * @param names of the key's fields, if the scope needs them to judge a key; otherwise empty
  */
 public record KeyFilter(
         int keyIndex,
@@ -22,7 +31,9 @@ public record KeyFilter(
         Search words,
         String catalogue,
         int itemField,
-        Map<String, String> details) {
+        Map<String, String> details,
+        Scope scope,
+        List<String> names) {
     public KeyFilter {
         details = Map.copyOf(details);
         fields = Map.copyOf(fields);
@@ -35,7 +46,46 @@ public record KeyFilter(
             String catalogue,
             int itemField,
             Map<String, String> details) {
-        this(keyIndex, fields, new Search(search), catalogue, itemField, details);
+        this(keyIndex, fields, new Search(search), catalogue, itemField, details, Scope.ALL, List.of());
+    }
+
+    /** Only the keys that the catalogue's reader may see, among those that have these fields. */
+    public KeyFilter within(Catalogue seen, List<String> keyFields) {
+        // Most listings of most readers need no catalogue, and so go on while a node lacks its copy.
+        boolean judgesKeys = !seen.scope().where().isEmpty()
+                || (!seen.scope().today().isEmpty() && !Collections.disjoint(keyFields, seen.columns()));
+        int item = keyFields.indexOf(seen.field());
+        return judgesKeys
+                ? new KeyFilter(keyIndex, fields, words, seen.id(), item, details, seen.scope(), keyFields)
+                : new KeyFilter(keyIndex, fields, words, catalogue, itemField, details, seen.scope(), List.of());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.writeVarint(keyIndex).writeVarint(fields.size());
+        fields.forEach((field, value) -> out.writeVarint(field).writeString(value));
+        out.writeVarint(details.size());
+        new TreeMap<>(details).forEach((name, value) -> out.writeString(name).writeString(value));
+        out.writeVarint(names.size());
+        names.forEach(out::writeString);
+        out.writeString(words.text()).writeString(catalogue).writeInt(itemField);
+        scope.writeTo(out);
+    }
+
+    public static KeyFilter readFrom(ByteReader in) {
+        int keyIndex = in.readVarint();
+        Map<Integer, String> fields = new HashMap<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            fields.put(in.readVarint(), in.readString());
+        }
+        Map<String, String> details = new HashMap<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            details.put(in.readString(), in.readString());
+        }
+        List<String> names = new ArrayList<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            names.add(in.readString());
+        }
+        return new KeyFilter(keyIndex, fields, new Search(in.readString()), in.readString(), in.readInt(), details, Scope.readFrom(in), names);
     }
 
     public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {
@@ -46,16 +96,12 @@ public record KeyFilter(
         return new KeyFilter(keyIndex, Map.of(), "");
     }
 
-    public String search() {
-        return words.text();
-    }
-
     /** Takes the catalogue that it names. */
     public boolean matches(byte[] key, int offset, int length, Catalogue named) {
         if (KeyCodec.keyIndex(key, offset) != keyIndex) {
             return false;
         }
-        if (fields.isEmpty() && words.isEmpty() && details.isEmpty()) {
+        if (fields.isEmpty() && words.isEmpty() && details.isEmpty() && names.isEmpty()) {
             return true;
         }
         List<String> values = KeyCodec.decode(key, offset, length);
@@ -65,11 +111,15 @@ public record KeyFilter(
                 return false;
             }
         }
+        Catalogue seen = named.within(scope);
+        if (!names.isEmpty() && !seen.allowsListing(byName(values))) {
+            return false;
+        }
         boolean found = words.isFoundIn(values);
-        if (details.isEmpty() && (found || catalogue.isEmpty())) {
+        if (details.isEmpty() && (found || catalogue.isEmpty() || itemField < 0)) {
             return found;
         }
-        List<Catalogue.Row> rows = named.rowsOf(values.get(itemField));
+        List<Catalogue.Row> rows = seen.rowsOf(values.get(itemField));
         boolean fits = rows.isEmpty()
                 ? details.values().stream().allMatch(String::isEmpty)
                 : rows.stream().anyMatch(row -> row.has(details));
@@ -78,5 +128,11 @@ public record KeyFilter(
                         || words.isFoundIn(
                                 Stream.concat(values.stream(), rows.stream().flatMap(Catalogue.Row::names))
                                         .toList()));
+    }
+
+    private Map<String, String> byName(List<String> values) {
+        Map<String, String> key = new HashMap<>();
+        names.forEach(name -> key.put(name, values.get(key.size())));
+        return key;
     }
 }

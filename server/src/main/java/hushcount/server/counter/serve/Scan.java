@@ -68,12 +68,7 @@ record Scan(
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().writeVarint(minute).writeInt(since);
-        out.writeVarint(filter.keyIndex()).writeVarint(filter.fields().size());
-        filter.fields().forEach((field, value) -> out.writeVarint(field).writeString(value));
-        out.writeVarint(filter.details().size());
-        new TreeMap<>(filter.details())
-                .forEach((name, value) -> out.writeString(name).writeString(value));
-        out.writeString(filter.search()).writeString(filter.catalogue()).writeVarint(filter.itemField());
+        filter.writeTo(out);
         out.writeBoolean(largestFirst).writeVarint(limit);
         if (after != null) {
             writeRow(out, after);
@@ -84,16 +79,7 @@ record Scan(
     static Scan decode(ByteReader in) {
         int minute = in.readVarint();
         int since = in.readInt();
-        int keyIndex = in.readVarint();
-        Map<Integer, String> fields = new HashMap<>();
-        for (int left = in.readCount(); left > 0; left--) {
-            fields.put(in.readVarint(), in.readString());
-        }
-        Map<String, String> details = new HashMap<>();
-        for (int left = in.readCount(); left > 0; left--) {
-            details.put(in.readString(), in.readString());
-        }
-        KeyFilter filter = new KeyFilter(keyIndex, fields, in.readString(), in.readString(), in.readVarint(), details);
+        KeyFilter filter = KeyFilter.readFrom(in);
         boolean largestFirst = in.readBoolean();
         int limit = in.readVarint();
         return new Scan(minute, since, filter, largestFirst, in.hasRemaining() ? readRow(in) : null, limit);

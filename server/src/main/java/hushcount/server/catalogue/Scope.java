@@ -1,0 +1,105 @@
+package hushcount.server.catalogue;
+
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What one reader may see of the catalogue's rows and of the keys.
+ *
+ * @param where under each key field or column, the values of which a key must have one; empty for all keys
+ * @param today rows that are released after this date are hidden; empty if none is
+ */
+public record Scope(Map<String, List<String>> where, String today) {
+    public static final Scope ALL = new Scope(Map.of(), "");
+
+    boolean shows(Catalogue.Row row) {
+        return isReleased(row) && covers(row);
+    }
+
+    /** A month or a year sorts before its days, so it counts from its first. A row without a date is released. */
+    private boolean isReleased(Catalogue.Row row) {
+        return today.isEmpty() || row.get(Catalogue.RELEASED).compareTo(today) <= 0;
+    }
+
+    private boolean covers(Catalogue.Row row) {
+        for (Map.Entry<String, List<String>> condition : where.entrySet()) {
+            if (Catalogue.DETAILS.contains(condition.getKey()) && !condition.getValue().contains(row.get(condition.getKey()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Whether all of a key's events lie within {@link #where}. A condition is decided by the key's own field if it has one of that
+     * name. Otherwise the catalogue must vouch for every item that the key adds up, and so there must be one: a key of a region
+     * alone, or of an artist who also has a track at another label, is outside a label's scope.
+     */
+    boolean includes(Map<String, String> key, Catalogue whole) {
+        boolean needsCatalogue = false;
+        for (Map.Entry<String, List<String>> condition : where.entrySet()) {
+            String own = key.get(condition.getKey());
+            if (own == null ? !Catalogue.DETAILS.contains(condition.getKey()) : !condition.getValue().contains(own)) {
+                return false;
+            }
+            needsCatalogue |= own == null;
+        }
+        if (where.isEmpty()) {
+            return true;
+        }
+        if (!needsCatalogue) {
+            return !isEmbargoed(key, whole);
+        }
+        Map<String, String> details = detailsIn(key, whole);
+        return rowsByItem(key, details, whole).anyMatch(rows -> rows.stream().anyMatch(this::shows))
+                && rowsByItem(key, details, whole).allMatch(rows -> rows.stream().anyMatch(this::covers));
+    }
+
+    /** Whether a key's own fields name an album, say, of which the catalogue has only unreleased rows. */
+    boolean isEmbargoed(Map<String, String> key, Catalogue whole) {
+        Map<String, String> details = today.isEmpty() ? Map.of() : detailsIn(key, whole);
+        return !details.isEmpty()
+                && rowsByItem(key, details, whole).noneMatch(rows -> rows.stream().anyMatch(this::isReleased))
+                && rowsByItem(key, details, whole).anyMatch(rows -> !rows.isEmpty());
+    }
+
+    private static Map<String, String> detailsIn(Map<String, String> key, Catalogue whole) {
+        Map<String, String> details = new HashMap<>(key);
+        details.keySet().retainAll(whole.columns());
+        return details;
+    }
+
+    /** For each item that a key adds up, its rows that have the key's details. */
+    private static Stream<List<Catalogue.Row>> rowsByItem(Map<String, String> key, Map<String, String> details, Catalogue whole) {
+        String item = key.get(whole.field());
+        Stream<String> items = item != null ? Stream.of(item) : details.isEmpty() ? Stream.empty() : whole.itemsWith(details);
+        return items.map(one -> whole.rowsOf(one).stream().filter(row -> row.has(details)).toList());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.writeString(today).writeVarint(where.size());
+        new TreeMap<>(where).forEach((name, values) -> {
+            out.writeString(name).writeVarint(values.size());
+            values.forEach(out::writeString);
+        });
+    }
+
+    public static Scope readFrom(ByteReader in) {
+        String today = in.readString();
+        Map<String, List<String>> where = new HashMap<>();
+        for (int names = in.readCount(); names > 0; names--) {
+            List<String> values = new ArrayList<>();
+            where.put(in.readString(), values);
+            for (int left = in.readCount(); left > 0; left--) {
+                values.add(in.readString());
+            }
+        }
+        return new Scope(where, today);
+    }
+}

@@ -1,0 +1,37 @@
+package hushcount.server.http;
+
+import hushcount.server.identity.Token;
+import java.util.Set;
+import org.eclipse.jetty.server.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes a line to the node's log for each read, with the name of its token. A posted body, with its keys, is left out. */
+final class ReadLog {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadLog.class);
+    /** Every open dashboard asks these each second, and they give neither counts nor names. */
+    private static final Set<String> POLLS = Set.of("/v1/releases/latest", "/v1/catalogue");
+
+    private static final int MOST_TARGET_CHARACTERS = 2000;
+    private static final String READER = "hushcount.reader";
+
+    private ReadLog() {}
+
+    /** A stream may go on for days, so it gets a line when it opens too. */
+    static void noteStart(Request request, Route route, Token token) {
+        if (route.lane() == RequestClass.STREAM || (route.lane() == RequestClass.READ && !POLLS.contains(route.path()))) {
+            request.setAttribute(READER, token.name());
+        }
+        if (route.lane() == RequestClass.STREAM) {
+            write(request, "opened");
+        }
+    }
+
+    /** Does nothing for a request that is no read. */
+    static void write(Request request, Object outcome) {
+        if (request.getAttribute(READER) instanceof String name) {
+            String target = request.getHttpURI().getPathQuery();
+            LOG.info("{} {} {} {}", name, outcome, request.getMethod(), target.substring(0, Math.min(target.length(), MOST_TARGET_CHARACTERS)));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package hushcount.server.read;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Tallies;
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Page;
+import hushcount.server.counter.query.Row;
+import hushcount.server.read.release.DayKeys;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View.Published;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps every count that a reader gets within her scope, whatever was asked. Listings carry the scope to the counters, so that a
+ * top is as long as if nothing else existed. A key outside the scope is refused in the same words whether or not it exists.
+ *
+ * @param seen the catalogue within that scope
+ */
+record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReader {
+    @Override
+    public CompletableFuture<List<KeyCounts>> lookUp(Topology topology, Published day, List<byte[]> keys, int[] minutes) {
+        if (!seen.scope().where().isEmpty()) {
+            DayKeys fields = new DayKeys(day.day());
+            keys.stream()
+                    // Estimates need the tallies, which no request can name.
+                    .filter(key -> !Tallies.isTally(KeyCodec.keyIndex(key, 0)))
+                    .map(fields::decode)
+                    .forEach(this::require);
+        }
+        return all.lookUp(topology, day, keys, minutes);
+    }
+
+    private void require(Map<String, String> key) {
+        if (!seen.allowsLookUp(key)) {
+            throw new Refusal(
+                    404,
+                    "There is no key %s within this token's scope, %s."
+                            .formatted(new TreeMap<>(key), seen.scope().where()));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Page> listed(Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
+        return all.listed(topology, day, since, minute, narrowed(filter, day), after);
+    }
+
+    @Override
+    public CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n) {
+        return all.top(topology, day, minute, narrowed(filter, day), n);
+    }
+
+    @Override
+    public CompletableFuture<List<Row>> risers(Topology topology, Published day, int since, int minute, KeyFilter filter, int n) {
+        return all.risers(topology, day, since, minute, narrowed(filter, day), n);
+    }
+
+    private KeyFilter narrowed(KeyFilter filter, Published day) {
+        return filter.within(seen, new DayKeys(day.day()).specs().get(filter.keyIndex()).fields());
+    }
+}
