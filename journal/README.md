@@ -15,6 +15,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
+| | [access.md](access.md) | Tokens for one label, enforced where reads get their counts and names |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |

@@ -1,5 +1,6 @@
 // The page shows what was asked for, all of it, and says when it cannot. The cluster is four hours into its second day.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { alter, download, PHONE, shows, startDashboard } from "./browser.js";
 
@@ -192,4 +193,21 @@ test("waits as long as a 429 asks, and then shows the counts", async () => {
   await page.getByRole("link", { name: "Rising" }).click();
   await shows(page, "#ranking", "in the day");
   assert.ok(Number(askedAt[1]) - Number(askedAt[0]) > 1900, String(askedAt));
+});
+
+test("shows a token with a scope only its own tracks, and says so", async () => {
+  const sha256 = createHash("sha256").update("secret").digest("hex");
+  await cluster.call("operator", "admin/create-token", {
+    token: { name: "ada", role: "analyst", sha256, grant: { where: { artist: ["Ada"] } } },
+  });
+  const page = await open({ token: "secret" });
+  await shows(page, "#scope", "Only artist Ada");
+  await shows(page, "#ranking li:nth-child(2):last-child", "Ada");
+  for (const track of ["hit", "Déjà Vu"]) {
+    await lookUp(page, track, "GB");
+    await shows(page, "#look-up-note", "No listed track has that name");
+  }
+  await lookUp(page, "Home", "US");
+  await shows(page, "#exact-key", `track = "t2"`);
+  await shows(await open({ token: "secret", "key.track": "hit", "key.region": "GB" }), "#problem", "There is no key");
 });

@@ -59,6 +59,8 @@ interface Catalogue {
   field: string | null;
   columns: string[];
   stored: string | null;
+  /** The token's scope, if it has one. */
+  where?: Record<string, string[]>;
 }
 
 /** All that a page's numbers depend on, but for its token, which never changes. Minutes count from the epoch. */
