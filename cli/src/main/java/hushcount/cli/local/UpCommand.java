@@ -105,7 +105,7 @@ public final class UpCommand implements Callable<Integer> {
         }
     }
 
-    private void explainResuming(Genesis genesis, Settings settings) {
+    private void explainResuming(Genesis genesis, Settings settings) throws IOException {
         if (creation.testClock() != null && !genesis.onTestClock()) {
             throw new Failure(dir + " holds a cluster on the real clock, which can never become a test cluster."
                     + " Leave out --test-clock, or give another --dir.");
