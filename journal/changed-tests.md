@@ -347,3 +347,26 @@ No second reader has checked these two additions.
 
 `MissedDeadlineTest` was the expected failure of [N10](bugs/N10.md). It asked padding alone to hide the difference, which no padding can, and is replaced by `TokenLimitsTest`.
 In `names.test.js`, the unlisted region `se` among regions in capitals is now read as `SE`: the test had pinned a case of [G10](bugs/G10.md). In `dashboard.test.js`, bars without estimates now have the legend "Published count, after caps" ([G12](bugs/G12.md)).
+
+## Files, pipes and connectors in 4.0.0
+
+No second reader has checked these.
+
+| Test | Change | Why |
+|---|---|---|
+| `OpenPipeTest.aStrayQuoteCostsOnlyItsLine` | **Narrower:** it gives `--one-line-rows`. | It and the known bug's test asked opposite things of the same bytes ([R6](bugs/R6.md)). The latter moved to `PausedPipeTest`, where it passes and waits for no clock. |
+| `MisleadingInputTest.aTypedKeyIsRefusedWhereItIsProbablyMistyped` | Its padded keys moved to `KeyRecordsTest`, and are read. | [G9](bugs/G9.md) |
+| `CatalogueTest.aBadCatalogueIsRefusedWithItsCauseAndTheOldOneStays` | The artist that is refused is an object, and no longer an array. | [G4](bugs/G4.md) |
+| `ConnectorIT.soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan` | It is no longer expected to fail, and waits until Kafka has dropped the offsets. | That is the case which it is about, and it had reached it by chance ([L103](bugs/L103.md)). |
+
+## With the marks of [G6](bugs/G6.md) and [G8](bugs/G8.md)
+
+The author of the fix wrote this. No second reader has checked it.
+
+| Test | Change |
+|---|---|
+| The simulation's check of P1 | It compared whole rows. `delayed` may change with `delayed_as_of`, so the two are taken out, and `delayed` must be the same for the same release. All other columns are compared as before. |
+| `CalibrationTest`, and the ledger tests that use `Fixtures.rules` or count a rollup's rows | They run under estimator version 3, which has no keys for delays, with the same expected values. `AccountantTest` and `LedgerModelTest` cover the new keys. |
+| `AccountantTest`, `CapRuleTest` | The sums of the budget include the delays' share. |
+| `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
+| `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |

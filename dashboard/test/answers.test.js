@@ -203,7 +203,7 @@ test("shows a token with a scope only its own tracks, and says so", async () => 
   const page = await open({ token: "secret" });
   await shows(page, "#scope", "Only artist Ada");
   await shows(page, "#ranking li:nth-child(2):last-child", "Ada");
-  for (const track of ["hit", "Déjà Vu"]) {
+  for (const track of ["t0", "Déjà Vu"]) {
     await lookUp(page, track, "GB");
     await shows(page, "#look-up-note", "No listed track has that name");
   }

@@ -42,7 +42,7 @@ class CatalogueTest extends WithStagedNode {
         assertThat(node.get("/v1/counts?track=demo").json().get("title").asString())
                 .isEqualTo("1e+05");
         assertThat(node.get("/v1/releases/latest/counts?format=csv").text().lines())
-                .anyMatch(line -> line.endsWith("high,title,artist,label"))
+                .anyMatch(line -> line.endsWith("high,unconfirmed,title,artist,label"))
                 .anyMatch(line -> line.endsWith(",'=Velvet,Ada,"));
         for (String path : List.of("/v1/series", "/v1/counts", "/v1/movers")) {
             String since = path.equals("/v1/series") ? "'per':'1d'" : "'since':'1h'";
@@ -206,7 +206,7 @@ class CatalogueTest extends WithStagedNode {
             ''          | track,released\\na,3/6/2026          | line 2: "released" (3/6/2026) must be a date
             ''          | track,released\\na,2026-02-30        | must be a date
             ''          | track,title\\n                       | it has no records
-            ''          | {"track":"a","artist":["x","y"]}     | "artist"
+            ''          | {"track":"a","artist":{"x":"y"}}     | "artist"
             ?genre=g    | track\\na                            | Only these columns
             ?field=user | user\\na                             | one of the key's fields
             """)
