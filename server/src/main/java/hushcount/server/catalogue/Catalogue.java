@@ -165,7 +165,9 @@ public final class Catalogue {
     public List<Row> rowsOf(String item) {
         if (!scope.equals(Scope.ALL)) {
             List<Row> all = whole.rowsOf(item);
-            return all.size() == 1 && scope.shows(all.getFirst()) ? all : all.stream().filter(scope::shows).toList();
+            return all.size() == 1 && scope.shows(all.getFirst())
+                    ? all
+                    : all.stream().filter(scope::shows).toList();
         }
         // Listed rows come in the order of their keys, so an item's regions follow each other.
         List<Row> rows = lastFound;
@@ -195,11 +197,13 @@ public final class Catalogue {
     /** Among the rows with these details. A set of the items seen so far could outgrow the heap. */
     private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
         Row row = rowAt(offset);
-        return row.has(wanted) && scope.shows(row)
+        return row.has(wanted)
+                && scope.shows(row)
                 && find(0, row.item)
                         .takeWhile(earlier -> earlier < offset)
                         .mapToObj(this::rowAt)
-                        .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted) && scope.shows(earlier));
+                        .noneMatch(earlier ->
+                                earlier.item.equals(row.item) && earlier.has(wanted) && scope.shows(earlier));
     }
 
     public Stream<String> items() {

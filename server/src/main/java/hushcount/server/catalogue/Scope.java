@@ -29,7 +29,8 @@ public record Scope(Map<String, List<String>> where, String today) {
 
     private boolean covers(Catalogue.Row row) {
         for (Map.Entry<String, List<String>> condition : where.entrySet()) {
-            if (Catalogue.DETAILS.contains(condition.getKey()) && !condition.getValue().contains(row.get(condition.getKey()))) {
+            if (Catalogue.DETAILS.contains(condition.getKey())
+                    && !condition.getValue().contains(row.get(condition.getKey()))) {
                 return false;
             }
         }
@@ -45,7 +46,9 @@ public record Scope(Map<String, List<String>> where, String today) {
         boolean needsCatalogue = false;
         for (Map.Entry<String, List<String>> condition : where.entrySet()) {
             String own = key.get(condition.getKey());
-            if (own == null ? !Catalogue.DETAILS.contains(condition.getKey()) : !condition.getValue().contains(own)) {
+            if (own == null
+                    ? !Catalogue.DETAILS.contains(condition.getKey())
+                    : !condition.getValue().contains(own)) {
                 return false;
             }
             needsCatalogue |= own == null;
@@ -58,14 +61,16 @@ public record Scope(Map<String, List<String>> where, String today) {
         }
         Map<String, String> details = detailsIn(key, whole);
         return rowsByItem(key, details, whole).anyMatch(rows -> rows.stream().anyMatch(this::shows))
-                && rowsByItem(key, details, whole).allMatch(rows -> rows.stream().anyMatch(this::covers));
+                && rowsByItem(key, details, whole)
+                        .allMatch(rows -> rows.stream().anyMatch(this::covers));
     }
 
     /** Whether a key's own fields name an album, say, of which the catalogue has only unreleased rows. */
     boolean isEmbargoed(Map<String, String> key, Catalogue whole) {
         Map<String, String> details = today.isEmpty() ? Map.of() : detailsIn(key, whole);
         return !details.isEmpty()
-                && rowsByItem(key, details, whole).noneMatch(rows -> rows.stream().anyMatch(this::isReleased))
+                && rowsByItem(key, details, whole)
+                        .noneMatch(rows -> rows.stream().anyMatch(this::isReleased))
                 && rowsByItem(key, details, whole).anyMatch(rows -> !rows.isEmpty());
     }
 
@@ -76,10 +81,13 @@ public record Scope(Map<String, List<String>> where, String today) {
     }
 
     /** For each item that a key adds up, its rows that have the key's details. */
-    private static Stream<List<Catalogue.Row>> rowsByItem(Map<String, String> key, Map<String, String> details, Catalogue whole) {
+    private static Stream<List<Catalogue.Row>> rowsByItem(
+            Map<String, String> key, Map<String, String> details, Catalogue whole) {
         String item = key.get(whole.field());
-        Stream<String> items = item != null ? Stream.of(item) : details.isEmpty() ? Stream.empty() : whole.itemsWith(details);
-        return items.map(one -> whole.rowsOf(one).stream().filter(row -> row.has(details)).toList());
+        Stream<String> items =
+                item != null ? Stream.of(item) : details.isEmpty() ? Stream.empty() : whole.itemsWith(details);
+        return items.map(one ->
+                whole.rowsOf(one).stream().filter(row -> row.has(details)).toList());
     }
 
     public void writeTo(ByteWriter out) {

@@ -1,13 +1,12 @@
 package hushcount.server.http;
 
-import hushcount.server.read.Access;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueWriter;
-import hushcount.server.read.Catalogues;
+import hushcount.server.read.Access;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;

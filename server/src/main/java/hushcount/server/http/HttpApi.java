@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.read.Access;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.admin.ControllerClient;
@@ -9,8 +8,8 @@ import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.read.Access;
 import hushcount.server.read.CapFit;
-import hushcount.server.read.Catalogues;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -76,12 +75,18 @@ public final class HttpApi implements AutoCloseable {
         Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
-                        new ReadEndpoints(views, releases, access, config.genesis().ceiling()).routes(),
+                        new ReadEndpoints(
+                                        views,
+                                        releases,
+                                        access,
+                                        config.genesis().ceiling())
+                                .routes(),
                         new ReleaseStream(views, releases, access).routes(),
                         new OperatorEndpoints(
                                         releases,
                                         controller,
-                                        new CapFit(Environment.SYSTEM, counters), config.genesis().ceiling(),
+                                        new CapFit(Environment.SYSTEM, counters),
+                                        config.genesis().ceiling(),
                                         ingest,
                                         awaitTime,
                                         views,

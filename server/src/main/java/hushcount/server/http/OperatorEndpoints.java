@@ -1,12 +1,5 @@
 package hushcount.server.http;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import hushcount.server.catalogue.Catalogue;
-import hushcount.server.settings.Settings;
-import hushcount.server.identity.Token;
-import hushcount.server.identity.Grant;
-import hushcount.server.identity.Ceiling;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
@@ -15,10 +8,15 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.identity.Ceiling;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Waiting;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
@@ -36,9 +34,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
@@ -83,7 +83,7 @@ final class OperatorEndpoints {
             Releases releases,
             ControllerClient controller,
             CapFit capFit,
-@Nullable Ceiling ceiling,
+            @Nullable Ceiling ceiling,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
             ClusterView views,

@@ -1,16 +1,13 @@
 package hushcount.server.http;
 
-import tools.jackson.databind.node.ObjectNode;
-import hushcount.formats.Json;
-import hushcount.server.identity.Ceiling;
-import hushcount.server.read.Access;
 import hushcount.env.Environment;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
-import hushcount.server.counter.query.CounterReader;
-import hushcount.server.read.Catalogues;
+import hushcount.server.identity.Ceiling;
+import hushcount.server.read.Access;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.PrivacyReport;
@@ -35,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The analysts' requests. */
 final class ReadEndpoints {
@@ -156,10 +154,7 @@ final class ReadEndpoints {
         Timeline timeline = timeline(exchange, query);
         send(
                 exchange,
-                PeriodStarts.addTo(
-                        lookUps(exchange, timeline.lastMinute())
-                                .series(timeline, query.fields()),
-                        timeline),
+                PeriodStarts.addTo(lookUps(exchange, timeline.lastMinute()).series(timeline, query.fields()), timeline),
                 format);
     }
 

@@ -19,7 +19,8 @@ final class ReadLog {
 
     /** A stream may go on for days, so it gets a line when it opens too. */
     static void noteStart(Request request, Route route, Token token) {
-        if (route.lane() == RequestClass.STREAM || (route.lane() == RequestClass.READ && !POLLS.contains(route.path()))) {
+        if (route.lane() == RequestClass.STREAM
+                || (route.lane() == RequestClass.READ && !POLLS.contains(route.path()))) {
             request.setAttribute(READER, token.name());
         }
         if (route.lane() == RequestClass.STREAM) {
@@ -31,7 +32,12 @@ final class ReadLog {
     static void write(Request request, Object outcome) {
         if (request.getAttribute(READER) instanceof String name) {
             String target = request.getHttpURI().getPathQuery();
-            LOG.info("{} {} {} {}", name, outcome, request.getMethod(), target.substring(0, Math.min(target.length(), MOST_TARGET_CHARACTERS)));
+            LOG.info(
+                    "{} {} {} {}",
+                    name,
+                    outcome,
+                    request.getMethod(),
+                    target.substring(0, Math.min(target.length(), MOST_TARGET_CHARACTERS)));
         }
     }
 }

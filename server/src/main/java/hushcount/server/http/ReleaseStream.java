@@ -1,15 +1,12 @@
 package hushcount.server.http;
 
-import hushcount.server.read.Access;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
-import hushcount.server.counter.query.CounterReader;
-import hushcount.server.read.Catalogues;
-import hushcount.server.read.Listings;
+import hushcount.server.read.Access;
 import hushcount.server.read.Selection;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;

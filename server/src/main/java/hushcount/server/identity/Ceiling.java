@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Ceiling(@Nullable Double epsilon, @Nullable Double delta) {
     public Ceiling {
-        if ((epsilon != null && !(epsilon > 0 && Double.isFinite(epsilon))) || (delta != null && !(delta > 0 && delta < 1))) {
-            throw new IllegalArgumentException("a ceiling on epsilon must be above 0, and one on delta between 0 and 1");
+        if ((epsilon != null && !(epsilon > 0 && Double.isFinite(epsilon)))
+                || (delta != null && !(delta > 0 && delta < 1))) {
+            throw new IllegalArgumentException(
+                    "a ceiling on epsilon must be above 0, and one on delta between 0 and 1");
         }
     }
 

@@ -62,12 +62,31 @@ public record Genesis(
         }
     }
 
-    public Genesis(String clusterId, HashKey listenerKey, HashKey eventKey, HashKey countKey, int counterShards, List<NodeAddress> nodes, Settings settings, List<Token> tokens, @Nullable Long testClockMillis) {
+    public Genesis(
+            String clusterId,
+            HashKey listenerKey,
+            HashKey eventKey,
+            HashKey countKey,
+            int counterShards,
+            List<NodeAddress> nodes,
+            Settings settings,
+            List<Token> tokens,
+            @Nullable Long testClockMillis) {
         this(clusterId, listenerKey, eventKey, countKey, counterShards, nodes, settings, tokens, testClockMillis, null);
     }
 
     public Genesis under(@Nullable Ceiling limit) {
-        return new Genesis(clusterId, listenerKey, eventKey, countKey, counterShards, nodes, settings, tokens, testClockMillis, limit);
+        return new Genesis(
+                clusterId,
+                listenerKey,
+                eventKey,
+                countKey,
+                counterShards,
+                nodes,
+                settings,
+                tokens,
+                testClockMillis,
+                limit);
     }
 
     public static Genesis create(

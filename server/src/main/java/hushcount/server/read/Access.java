@@ -49,7 +49,14 @@ public final class Access {
     private Scope scopeOf(Token token) {
         Grant grant = token.grant();
         // A label's token sees only that label's records, so those are its own.
-        boolean seesAhead = token.role() == Role.OPERATOR || grant.seesAhead() != null || grant.where().containsKey("label");
-        return new Scope(grant.where(), seesAhead ? "" : Minutes.formatDay(Minutes.day(releases.view().progress().nextMinute())));
+        boolean seesAhead = token.role() == Role.OPERATOR
+                || grant.seesAhead() != null
+                || grant.where().containsKey("label");
+        return new Scope(
+                grant.where(),
+                seesAhead
+                        ? ""
+                        : Minutes.formatDay(
+                                Minutes.day(releases.view().progress().nextMinute())));
     }
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReader {
     @Override
-    public CompletableFuture<List<KeyCounts>> lookUp(Topology topology, Published day, List<byte[]> keys, int[] minutes) {
+    public CompletableFuture<List<KeyCounts>> lookUp(
+            Topology topology, Published day, List<byte[]> keys, int[] minutes) {
         if (!seen.scope().where().isEmpty()) {
             DayKeys fields = new DayKeys(day.day());
             keys.stream()
@@ -48,7 +49,8 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
     }
 
     @Override
-    public CompletableFuture<Page> listed(Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
+    public CompletableFuture<Page> listed(
+            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
         return all.listed(topology, day, since, minute, narrowed(filter, day), after);
     }
 
@@ -58,11 +60,13 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
     }
 
     @Override
-    public CompletableFuture<List<Row>> risers(Topology topology, Published day, int since, int minute, KeyFilter filter, int n) {
+    public CompletableFuture<List<Row>> risers(
+            Topology topology, Published day, int since, int minute, KeyFilter filter, int n) {
         return all.risers(topology, day, since, minute, narrowed(filter, day), n);
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {
-        return filter.within(seen, new DayKeys(day.day()).specs().get(filter.keyIndex()).fields());
+        return filter.within(
+                seen, new DayKeys(day.day()).specs().get(filter.keyIndex()).fields());
     }
 }

@@ -28,11 +28,33 @@ class ScopeTest extends WithStagedNode {
             """;
     private static final String SPAN = "from=2026-03-06T04:59:00Z&to=latest&";
     private static final List<String> LISTINGS = List.of(
-            "", "key=track", "key=artist", "key=album", "key=region", "region=US", "label=Rival", "artist=Bo",
-            "search=rival", "search=secret+song", "search=o", "without=label");
+            "",
+            "key=track",
+            "key=artist",
+            "key=album",
+            "key=region",
+            "region=US",
+            "label=Rival",
+            "artist=Bo",
+            "search=rival",
+            "search=secret+song",
+            "search=o",
+            "without=label");
     private static final List<String> KEYS = List.of(
-            "track=own", "track=own&region=SE", "track=rival", "track=rival&region=US", "track=secret", "track=stray&region=US",
-            "artist=Ada", "artist=Cy", "artist=Bo&region=US", "album=Secret+Album", "label=Rival", "label=Harbour", "title=Rival+Song", "region=US");
+            "track=own",
+            "track=own&region=SE",
+            "track=rival",
+            "track=rival&region=US",
+            "track=secret",
+            "track=stray&region=US",
+            "artist=Ada",
+            "artist=Cy",
+            "artist=Bo&region=US",
+            "album=Secret+Album",
+            "label=Rival",
+            "label=Harbour",
+            "title=Rival+Song",
+            "region=US");
 
     /** By route, its questions. One that holds a brace is posted. */
     private static final Map<String, List<String>> QUESTIONS = Map.of(
@@ -42,24 +64,37 @@ class ScopeTest extends WithStagedNode {
             "GET /v1/releases/stream", each(LISTINGS, SPAN + "rows=true&%s"),
             "GET /v1/counts", each(KEYS, "%s", "since=6h&%s"),
             "GET /v1/series", each(KEYS, SPAN + "%s"),
-            "POST /v1/counts", each(inJson(KEYS), "{'keys':[%s]}", "{'group_by':['album'],'keys':[%s]}", "{'keys':[{'track':'own'},%s]}"),
+            "POST /v1/counts",
+                    each(
+                            inJson(KEYS),
+                            "{'keys':[%s]}",
+                            "{'group_by':['album'],'keys':[%s]}",
+                            "{'keys':[{'track':'own'},%s]}"),
             "POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}"),
             "POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}"),
             "GET /v1/catalogue", List.of(""));
 
-    private static final Set<String> WITHOUT_KEYS = Set.of("GET /v1/releases/latest", "GET /v1/privacy", "GET /v1/privacy/budget", "GET /v1/openapi.yaml");
+    private static final Set<String> WITHOUT_KEYS =
+            Set.of("GET /v1/releases/latest", "GET /v1/privacy", "GET /v1/privacy/budget", "GET /v1/openapi.yaml");
 
     private static List<String> each(List<String> parts, String... forms) {
-        return parts.stream().flatMap(part -> List.of(forms).stream().map(form -> form.formatted(part))).toList();
+        return parts.stream()
+                .flatMap(part -> List.of(forms).stream().map(form -> form.formatted(part)))
+                .toList();
     }
 
     private static List<String> inJson(List<String> queries) {
-        return queries.stream().map(query -> "{'" + query.replace("=", "':'").replace("&", "','").replace('+', ' ') + "'}").toList();
+        return queries.stream()
+                .map(query ->
+                        "{'" + query.replace("=", "':'").replace("&", "','").replace('+', ' ') + "'}")
+                .toList();
     }
 
     @BeforeEach
     void startWithOwnTracks() throws Exception {
-        List<KeySpec> rollups = List.of("track", "artist", "album", "region").stream().map(field -> new KeySpec(List.of(field), 0.1)).toList();
+        List<KeySpec> rollups = List.of("track", "artist", "album", "region").stream()
+                .map(field -> new KeySpec(List.of(field), 0.1))
+                .toList();
         restart(StagedNode.parameters(List.of("track", "region"), rollups), true);
         grant("harbour", new Grant(Map.of("label", List.of("Harbour")), null, null));
         grant("ada", new Grant(Map.of("artist", List.of("Ada")), null, null));
@@ -100,13 +135,20 @@ class ScopeTest extends WithStagedNode {
     }
 
     private List<String> column(String token, String path, String name) throws Exception {
-        return get(token, path).json().required("rows").valueStream().map(row -> row.path(name).asString("-")).distinct().sorted().toList();
+        return get(token, path)
+                .json()
+                .required("rows")
+                .valueStream()
+                .map(row -> row.path(name).asString("-"))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private Map<String, String> everyAnswer(String token) throws Exception {
         Map<String, String> answers = new TreeMap<>();
         for (Map.Entry<String, List<String>> route : QUESTIONS.entrySet()) {
-            String path = route.getKey().split(" ")[1].replace("{minute}", "latest");
+            String path = route.getKey().split(" ", 2)[1].replace("{minute}", "latest");
             for (String question : route.getValue()) {
                 StagedNode.Answer answer = question.contains("{")
                         ? node.post(token, path, "application/json", question.replace('\'', '"'))
@@ -148,7 +190,9 @@ class ScopeTest extends WithStagedNode {
         assertThat(column("harbour", "/v1/top?key=region", "region")).isEmpty();
         assertThat(get("harbour", "/v1/counts?artist=Bo").refusal()).startsWith("404 There is no key {artist=Bo}");
         assertThat(get("harbour", "/v1/counts?artist=Bo&region=US").json().required("count"))
-                .isEqualTo(get("harbour", "/v1/counts?track=guest&region=US").json().required("count"));
+                .isEqualTo(get("harbour", "/v1/counts?track=guest&region=US")
+                        .json()
+                        .required("count"));
     }
 
     @Test
@@ -181,10 +225,12 @@ class ScopeTest extends WithStagedNode {
                 assertThat(answer).as(question).doesNotContain("Secret", "Cy");
             }
         });
-        assertThat(column("analyst", "/v1/top?n=99", "title")).containsExactly("-", "Guest Spot", "Lanterns", "Rival Song");
+        assertThat(column("analyst", "/v1/top?n=99", "title"))
+                .containsExactly("-", "Guest Spot", "Lanterns", "Rival Song");
         assertThat(column("analyst", "/v1/top?search=secret+song", "track")).isEmpty();
         assertThat(get("analyst", "/v1/counts?title=Secret+Song").refusal())
-                .isEqualTo(get("analyst", "/v1/counts?title=Absent+Song").refusal().replace("Absent", "Secret"));
+                .isEqualTo(
+                        get("analyst", "/v1/counts?title=Absent+Song").refusal().replace("Absent", "Secret"));
         assertThat(column("harbour", "/v1/top", "title")).contains("Next Single");
         for (String token : List.of("planner", "operator")) {
             assertThat(column(token, "/v1/top?n=99", "title")).contains("Next Single", "Secret Song");
@@ -200,7 +246,8 @@ class ScopeTest extends WithStagedNode {
                 "'operator','grant':{'where':{'label':['Harbour']}}", "only an analyst's");
         for (Map.Entry<String, String> wrong : refusals.entrySet()) {
             String body = "{'token':{'name':'x','sha256':'%s','role':%s}}".formatted(Token.hash("x"), wrong.getKey());
-            assertThat(node.post("operator", "/v1/admin/create-token", "application/json", body.replace('\'', '"')).refusal())
+            assertThat(node.post("operator", "/v1/admin/create-token", "application/json", body.replace('\'', '"'))
+                            .refusal())
                     .startsWith("400")
                     .contains(wrong.getValue());
         }

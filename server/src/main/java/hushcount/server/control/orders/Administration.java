@@ -1,7 +1,5 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.identity.Grant;
-import java.util.TreeMap;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -18,6 +16,7 @@ import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Policy;
 import hushcount.server.control.state.Savepoints;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Grant;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
@@ -38,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -399,7 +399,7 @@ public record Administration(
                 "create-token " + token.name() + " for role "
                         + token.role().name().toLowerCase(Locale.ROOT)
                         + (token.expires() == null ? "" : " until " + token.expires())
- + (token.grant().equals(Grant.USUAL) ? "" : " with " + token.grant()),
+                        + (token.grant().equals(Grant.USUAL) ? "" : " with " + token.grant()),
                 answer);
     }
 

@@ -1,16 +1,16 @@
 package hushcount.server.counter.query;
 
-import hushcount.server.catalogue.Scope;
-import hushcount.wire.ByteWriter;
-import hushcount.wire.ByteReader;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Collections;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.Scope;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -85,7 +85,15 @@ public record KeyFilter(
         for (int left = in.readCount(); left > 0; left--) {
             names.add(in.readString());
         }
-        return new KeyFilter(keyIndex, fields, new Search(in.readString()), in.readString(), in.readInt(), details, Scope.readFrom(in), names);
+        return new KeyFilter(
+                keyIndex,
+                fields,
+                new Search(in.readString()),
+                in.readString(),
+                in.readInt(),
+                details,
+                Scope.readFrom(in),
+                names);
     }
 
     public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {

@@ -7,10 +7,7 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
