@@ -175,11 +175,16 @@ final class Reply extends OutputStream {
     void finish(Callback callback) {
         if (broken) {
             callback.failed(new QuietException.Exception("the answer cannot be completed"));
-        } else if (response.getStatus() < 400 || awaitsContinue()) {
+        } else if ((response.getStatus() < 400 && !isBodyUntouched()) || awaitsContinue()) {
             send(callback);
         } else {
             send(Callback.from(() -> discardBody(callback), callback::failed));
         }
+    }
+
+    /** If a body that no endpoint wanted were still on its way, Jetty would close a connection that the client means to use again. */
+    private boolean isBodyUntouched() {
+        return request.getMethod().equals("POST") && Request.getContentBytesRead(request) == 0;
     }
 
     private boolean awaitsContinue() {
