@@ -1,11 +1,8 @@
 package hushcount.cli.admin;
 
-import hushcount.formats.Json;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
@@ -14,8 +11,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -55,8 +55,18 @@ final class TokenCommand {
             @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d (default: never).")
                     @Nullable
                     Duration life,
-            @Option(names = "--where", paramLabel = "NAME=VALUE", description = "An analyst reads only keys with this label, artist, album or key field. Repeat a name to allow several values.") @Nullable List<String> where,
-            @Option(names = "--see-ahead", description = "An analyst reads the catalogue's records before their release. A label's token always reads its own.") boolean seeAhead,
+            @Option(
+                            names = "--where",
+                            paramLabel = "NAME=VALUE",
+                            description =
+                                    "An analyst reads only keys with this label, artist, album or key field. Repeat a name to allow several values.")
+                    @Nullable
+                    List<String> where,
+            @Option(
+                            names = "--see-ahead",
+                            description =
+                                    "An analyst reads the catalogue's records before their release. A label's token always reads its own.")
+                    boolean seeAhead,
             @Option(
                             names = "--rate",
                             paramLabel = "N/s",
@@ -100,7 +110,7 @@ final class TokenCommand {
                     token.required("name").asString(),
                     token.required("role").asString().toLowerCase(Locale.ROOT),
                     token.path("expires").asString("never"),
- token.has("grant") ? Json.MAPPER.treeToValue(token.get("grant"), Grant.class) : "");
+                    token.has("grant") ? Json.MAPPER.treeToValue(token.get("grant"), Grant.class) : "");
         }
         System.out.println(table);
     }

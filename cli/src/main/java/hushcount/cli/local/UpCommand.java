@@ -1,6 +1,5 @@
 package hushcount.cli.local;
 
-import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -9,6 +8,7 @@ import hushcount.cli.setup.CreationOptions;
 import hushcount.cli.setup.Hosts;
 import hushcount.formats.Json;
 import hushcount.server.admin.Status;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
@@ -65,7 +65,8 @@ public final class UpCommand implements Callable<Integer> {
                 .nodes(nodes == null ? DEFAULT_NODES : nodes)
                 .port(port == null ? Hosts.DEFAULT_PORT : port)
                 .settings(settings)
-                .ceiling(creation.ceiling()).testClock(creation.testClock())
+                .ceiling(creation.ceiling())
+                .testClock(creation.testClock())
                 .patience(START_PATIENCE)
                 .start()) {
             for (LocalNode node : cluster.nodes()) {
@@ -117,7 +118,8 @@ public final class UpCommand implements Callable<Integer> {
         if (port != null && port != genesis.nodes().getFirst().port()) {
             System.err.println("--port is ignored: a node keeps its ports.");
         }
-        if (creation.ceiling() instanceof Ceiling asked && !asked.equals(genesis.ceiling())) {
+        Ceiling asked = creation.ceiling();
+        if (asked != null && !asked.equals(genesis.ceiling())) {
             throw new Failure("this cluster was created with another ceiling, or none, and that never changes");
         }
         if (creation.hasConfig() && !settings.equals(genesis.settings())) {

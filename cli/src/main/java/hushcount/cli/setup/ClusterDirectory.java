@@ -1,10 +1,10 @@
 package hushcount.cli.setup;
 
-import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
 import hushcount.server.control.witness.FoundingPermit;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
@@ -70,7 +70,12 @@ public record ClusterDirectory(Path root) {
         }
     }
 
-    public void create(List<NodeAddress> nodes, Settings settings, @Nullable Ceiling ceiling, @Nullable Instant testClock, boolean plainHttp)
+    public void create(
+            List<NodeAddress> nodes,
+            Settings settings,
+            @Nullable Ceiling ceiling,
+            @Nullable Instant testClock,
+            boolean plainHttp)
             throws IOException {
         if (exists()) {
             throw new Failure(
@@ -83,7 +88,8 @@ public record ClusterDirectory(Path root) {
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
-        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli()).under(ceiling);
+        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli())
+                .under(ceiling);
 
         // Written aside, so that an interrupted run leaves no half of a cluster.
         ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));

@@ -1,7 +1,7 @@
 package hushcount.cli.setup;
 
-import hushcount.server.identity.Ceiling;
 import hushcount.cli.api.Failure;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -31,7 +31,10 @@ public final class CreationOptions {
     @Nullable
     Instant testClock;
 
-    @Option(names = "--max-epsilon", paramLabel = "EPSILON", description = "A ceiling on privacy.epsilon, which no operator can raise later.")
+    @Option(
+            names = "--max-epsilon",
+            paramLabel = "EPSILON",
+            description = "A ceiling on privacy.epsilon, which no operator can raise later.")
     @Nullable
     Double maxEpsilon;
 

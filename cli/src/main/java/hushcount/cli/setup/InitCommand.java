@@ -46,7 +46,12 @@ public final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<NodeAddress> nodes = Hosts.parseAll(hosts);
         ClusterDirectory cluster = new ClusterDirectory(dir);
-        cluster.create(nodes, creation.settings(), creation.ceiling(), creation.testClock(), !tls && Hosts.isLoopback(nodes.getFirst()));
+        cluster.create(
+                nodes,
+                creation.settings(),
+                creation.ceiling(),
+                creation.testClock(),
+                !tls && Hosts.isLoopback(nodes.getFirst()));
 
         System.out.println("Move each folder to its machine, and run 'hushcount node --dir FOLDER' there:\n");
         for (NodeAddress node : nodes) {

@@ -1,11 +1,11 @@
 package hushcount.cli.e2e;
 
-import hushcount.formats.Json;
-import hushcount.server.identity.Role;
-import hushcount.server.identity.Ceiling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
+import hushcount.formats.Json;
+import hushcount.server.identity.Ceiling;
+import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,7 +110,9 @@ class AnalystsIT {
 
     @Test
     void aLabelsTokenReadsItsOwnTracksAndItsReadsAreLogged() throws IOException {
-        String token = run("admin token create harbour --role analyst --where label=Harbour").ok().strip();
+        String token = run("admin token create harbour --role analyst --where label=Harbour")
+                .ok()
+                .strip();
 
         assertThat(as(token, "top").ok()).contains("Déjà Vu").doesNotContain("t2", "t3");
         assertThat(as(token, "export --key track --format csv").ok().lines()).hasSize(2);
@@ -119,14 +121,17 @@ class AnalystsIT {
 
         assertThat(run("admin token list").ok()).containsPattern("harbour +analyst +never +--where label=Harbour");
         assertThat(run("admin audit").ok()).contains("harbour for role analyst with --where label=Harbour");
-        assertThat(Files.readString(cluster.nodes().getFirst().directory().root().resolve("node.log")))
+        assertThat(Files.readString(
+                        cluster.nodes().getFirst().directory().root().resolve("node.log")))
                 .contains("ReadLog: harbour 200 GET /v1/top", "ReadLog: harbour 404 GET /v1/counts?track=t2")
                 .doesNotContain(token);
     }
 
     @Test
     void anUnreleasedAlbumIsSeenOnlyByThoseWhoSeeAhead() {
-        String token = run("admin token create planner --role analyst --see-ahead").ok().strip();
+        String token = run("admin token create planner --role analyst --see-ahead")
+                .ok()
+                .strip();
 
         assertThat(rows("get label=Rival --group-by album", "album")).containsExactly("Low Tide");
         assertThat(run("top --search secret").ok()).doesNotContain("t3");
@@ -136,14 +141,27 @@ class AnalystsIT {
     @Test
     void noOperatorRaisesTheBudgetAboveTheCeiling() throws IOException {
         for (String higher : List.of("privacy.epsilon = 2e7", "privacy.delta = 1e-8")) {
-            run("admin config apply", Files.writeString(work.resolve("higher.toml"), higher)).failsWith("above the ceiling");
+            run("admin config apply", Files.writeString(work.resolve("higher.toml"), higher))
+                    .failsWith("above the ceiling");
         }
-        run("admin config apply", Files.writeString(work.resolve("same.toml"), SETTINGS)).ok();
-        assertThat(cluster.api(Role.ANALYST).read("/v1/privacy/budget").require().at("/ceiling/delta").asDouble()).isEqualTo(1e-9);
+        run("admin config apply", Files.writeString(work.resolve("same.toml"), SETTINGS))
+                .ok();
+        assertThat(cluster.api(Role.ANALYST)
+                        .read("/v1/privacy/budget")
+                        .require()
+                        .at("/ceiling/delta")
+                        .asDouble())
+                .isEqualTo(1e-9);
 
         Cli.in(work).run("init", "--hosts", "127.0.0.1", "--max-epsilon", 1).isMisuse("above the ceiling");
-        Cli.in(work).run("init", "--hosts", "127.0.0.1", "--max-epsilon", 3, "--dir", "capped").ok();
-        assertThat(Json.MAPPER.readTree(work.resolve("capped/nodes/n1/node.json")).at("/genesis/ceiling/epsilon").asDouble()).isEqualTo(3);
+        Cli.in(work)
+                .run("init", "--hosts", "127.0.0.1", "--max-epsilon", 3, "--dir", "capped")
+                .ok();
+        assertThat(Json.MAPPER
+                        .readTree(work.resolve("capped/nodes/n1/node.json"))
+                        .at("/genesis/ceiling/epsilon")
+                        .asDouble())
+                .isEqualTo(3);
     }
 
     private static String plays(int listeners, Instant time, String key) {

@@ -13,9 +13,11 @@ class UnreadBodyTest extends WithStagedNode {
     void aBodyThatArrivesAfterItsAnswerLeavesTheConnectionUsable() throws Exception {
         try (Socket socket = new Socket(node.address.host(), node.address.port())) {
             BufferedReader answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
-            String head = "POST /v1/catalogue/remove HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer operator\r\nContent-Length: 2\r\n\r\n";
+            String head =
+                    "POST /v1/catalogue/remove HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer operator\r\nContent-Length: 2\r\n\r\n";
             socket.getOutputStream().write(head.getBytes(US_ASCII));
-            assertThat(answers.lines().filter(line -> line.startsWith("{")).findFirst()).isPresent();
+            assertThat(answers.lines().filter(line -> line.startsWith("{")).findFirst())
+                    .isPresent();
 
             socket.getOutputStream().write("{}GET /healthz HTTP/1.1\r\nHost: n\r\n\r\n".getBytes(US_ASCII));
 
