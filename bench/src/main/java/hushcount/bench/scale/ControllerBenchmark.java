@@ -73,7 +73,7 @@ public final class ControllerBenchmark implements Callable<Integer> {
                 .mapToObj(i -> new NodeAddress("n" + (i + 1), "127.0." + (1 + i / 250) + "." + (1 + i % 250), port, ""))
                 .toList();
         long start = System.nanoTime();
-        cluster.create(addresses, Settings.DEFAULT, null, false);
+        cluster.create(addresses, Settings.DEFAULT, null, null, false);
         figures.put("nodes", nodes).put("init_s", secondsSince(start));
         Genesis genesis = cluster.template().genesis();
         for (NodeAddress address : addresses) {
