@@ -16,6 +16,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
+| | [access.md](access.md) | Tokens for one label, enforced where reads get their counts and names |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
@@ -23,6 +24,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |
 | | [listener-table.md](listener-table.md) | The first off-heap layout of listeners' ids and caps, and snapshots that do not stall |
 | | [bounded-state.md](bounded-state.md) | Flat slots, ids that expire, and a filter against count-min for plays by key |
+| | [judging-once.md](judging-once.md) | The ledger whose leader alone judges: its protocol, the evidence for it, and what remains to do |
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
 | | [restart-gate.md](restart-gate.md) | Keeping Raft safe when a disk forgets |
@@ -67,4 +69,5 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
 | | [leaks-review.md](leaks-review.md) | A check of the mended wrong answers and leaks, and of two loosened tests |
 | | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |
+| | [test-queue.md](test-queue.md) | Running the tests of all modules from one queue |
 | | [runs-of-1.0.0.md](runs-of-1.0.0.md) | The figures of the first release, on one machine and on many |
