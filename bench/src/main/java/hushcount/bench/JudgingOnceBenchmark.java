@@ -41,7 +41,9 @@ import picocli.CommandLine.Option;
 final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int DAY = 20_517;
-    private static final int MINUTES_A_SNAPSHOT = 2;
+
+    /** The log's limit on a disk of 32 GiB, once its snapshot is over a minute old. */
+    private static final long LOGGED_BYTES_A_SNAPSHOT = 32 << 20;
 
     enum Kind {
         /** Under the caps that the defaults set themselves to for these listeners. */
@@ -96,6 +98,7 @@ final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
                 List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0));
         SplittableRandom ids = new SplittableRandom(2);
         double judged = 0;
+        long loggedAtSnapshot = 0;
         for (int minute = 0; minute < traffic.byMinute().size(); minute++) {
             long[] plays = traffic.byMinute().get(minute);
             for (int from = 0; from < plays.length; from += eventsAnEntry) {
@@ -107,7 +110,8 @@ final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
                 news = List.of();
             }
             judged += plays.length;
-            if (minute % MINUTES_A_SNAPSHOT == 0) {
+            if (once.loggedBytes - loggedAtSnapshot >= LOGGED_BYTES_A_SNAPSHOT) {
+                loggedAtSnapshot = once.loggedBytes;
                 once.takeSnapshots();
             }
         }

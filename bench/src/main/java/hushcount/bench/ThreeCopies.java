@@ -12,6 +12,7 @@ import hushcount.server.ledger.protocol.Judging;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.server.ledger.protocol.Request;
 import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventColumns;
 import java.io.IOException;
@@ -114,6 +115,7 @@ final class ThreeCopies implements AutoCloseable {
             try (Capture capture = files.capture(files.range())) {
                 capture.writeInto(Files.createDirectories(snapshot));
             }
+            Manifest.seal(snapshot);
         }
 
         /** With the reads that the work starts. */
