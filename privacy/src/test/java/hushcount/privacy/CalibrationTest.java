@@ -51,6 +51,13 @@ class CalibrationTest {
         assertThat(calibration.stddev(0, minute)).isBetween(stddev, stddev * 1.0003);
         assertThat((double) calibration.threshold(0, minute) - calibration.floor(0))
                 .isBetween(aboveFloor, aboveFloor * 1.0003 + 1);
+
+        // The newest rules leave the keys 99.6% of the budget.
+        Calibration newest = Calibration.of(Fixtures.plain());
+        double growth = 1 / Math.sqrt(0.996);
+        assertThat(newest.stddev(0, minute)).isBetween(growth * stddev, growth * stddev * 1.0003);
+        assertThat((double) newest.threshold(0, minute) - newest.floor(0))
+                .isBetween(growth * aboveFloor, growth * aboveFloor * 1.0003 + 1);
     }
 
     @Test

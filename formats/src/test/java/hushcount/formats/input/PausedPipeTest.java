@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,17 @@ class PausedPipeTest implements Arrivals {
         assertThat(pipe.readAllBytes().length)
                 .as("bytes that it has not waited for")
                 .isGreaterThan(20_000);
+    }
+
+    @Test
+    void andItCostsOnlyItsOwnLine() throws IOException {
+        List<String> sound = IntStream.range(0, 1000).mapToObj(row -> "t" + row).toList();
+        String rows = sound.stream().map(track -> "e,u,@," + track + "\n").collect(Collectors.joining());
+
+        List<String> read = tracks(paused("e,u,@,\"Heroes\n" + rows), this);
+
+        assertThat(read.getFirst()).contains("a quote is never closed");
+        assertThat(read.subList(1, read.size())).isEqualTo(sound);
     }
 
     @Test
