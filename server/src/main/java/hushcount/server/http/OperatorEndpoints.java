@@ -8,10 +8,15 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.identity.Ceiling;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Waiting;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
@@ -29,9 +34,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
@@ -65,6 +72,7 @@ final class OperatorEndpoints {
     private final Releases releases;
     private final ControllerClient controller;
     private final CapFit capFit;
+    private final @Nullable Ceiling ceiling;
     private final IngestService ingest;
     private final LongFunction<CompletableFuture<Void>> awaitTime;
     private final ClusterView views;
@@ -75,6 +83,7 @@ final class OperatorEndpoints {
             Releases releases,
             ControllerClient controller,
             CapFit capFit,
+            @Nullable Ceiling ceiling,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
             ClusterView views,
@@ -83,6 +92,7 @@ final class OperatorEndpoints {
         this.releases = releases;
         this.controller = controller;
         this.capFit = capFit;
+        this.ceiling = ceiling;
         this.ingest = ingest;
         this.awaitTime = awaitTime;
         this.views = views;
@@ -165,6 +175,11 @@ final class OperatorEndpoints {
     private void admin(Exchange exchange) throws IOException, InterruptedException {
         AdminRequest request =
                 parse(exchange.segment(), exchange.body(1, HEAP_PER_BYTE).readAllBytes());
+        switch (request) {
+            case AdminRequest.ApplyConfig(Settings settings) -> requireUnderCeiling(settings);
+            case AdminRequest.CreateToken(Token token) -> requireKnownNames(token.grant());
+            default -> {}
+        }
         JsonNode answer = Waiting.await(
                 Environment.SYSTEM,
                 controller.admin(exchange.token().name(), request),
@@ -183,6 +198,26 @@ final class OperatorEndpoints {
                     "The clock was moved, but not every ledger has followed yet. Ask again.");
         }
         exchange.reply().json(answer);
+    }
+
+    private void requireUnderCeiling(Settings settings) {
+        try {
+            if (ceiling != null) {
+                ceiling.check(settings);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(400, e.getMessage() + ".");
+        }
+    }
+
+    /** A token with a misspelt name would see nothing, and its holder could not tell why. */
+    private void requireKnownNames(Grant grant) {
+        Set<String> known = new TreeSet<>(Catalogue.DETAILS);
+        known.remove(Catalogue.RELEASED);
+        known.addAll(releases.keyFields());
+        if (!known.containsAll(grant.where().keySet())) {
+            throw new Refusal(400, "A token's where takes only these names: " + String.join(", ", known) + ".");
+        }
     }
 
     private static AdminRequest parse(String action, byte[] body) {
