@@ -59,6 +59,8 @@ The fourth has the first's upkeep, so 4% is noise. The last saves three copies a
 
 Longer tails would save more, but opening is bound by the disk: with tails of half the images, 2 GB of slots are 3 GB to read, or 7.5 s at 400 MB/s.
 
+Refilling a filter in batches, whose cache lines are fetched together, came in with a faster replay in the slots. Side by side, the two took upkeep from 375 to 306 ns. The table of the whole day is from before them.
+
 These came in together and were not timed apart: reusing ciphers, one voucher for a day's files in a snapshot, not syncing those again, and scrubbing them past the page cache.
 
 **Wrong guesses.** The cipher and the checksums were expected to be the main cost, and are about 7% of upkeep. Refilling the id filters was expected to be small, and was 27%: each id was a cache miss that overlapped with no other, and
@@ -76,6 +78,7 @@ late in the day a filter was refilled for a few percent more room. Page faults i
 ## What is left
 
 - A follower's time is mostly the slot's replaying and repacking, not the files'.
+- Under small caps, tails of twice the images would take about a tenth off the slots' time, and make opening slower.
 - The slowest checkpoint takes most of a second, when it merges a slot's largest id file. Runs of other shards wait behind it.
 - A resent id of some hours ago costs a read and a scan of its listener's ids. Sorting the oldest file would save the scan.
 - A key whose last link is in a snapshot that Raft deletes, as when a shard moves away, is not overwritten. It stays in a free block until the file system reuses that.
