@@ -71,6 +71,16 @@ public final class Admission {
     }
 
     /**
+     * The same from the minutes of all those plays, which exact charges need. It holds for one event, which would count in
+     * this minute.
+     *
+     * @param priceStep the key's step on the ladder of {@link Charges}; 0 is a price of 1
+     */
+    public void setPlays(int keyIndex, PlayHistory earlier, int minute, int priceStep) {
+        keyStates[keyIndex] = rules[Math.min(keyIndex, rules.length - 1)].keyState(earlier, minute, priceStep);
+    }
+
+    /**
      * The event's verdict. It changes nothing.
      *
      * @param minute the one that the event would count in
@@ -78,8 +88,12 @@ public final class Admission {
      *     they refuse once they refuse whenever it comes again.
      */
     public Fit fit(int minute, int ownMinute, long fingerprint) {
-        return mainRule()
-                .pacedFit(capStates[0], keyStates, paces ? Math.clamp(ownMinute, 0, minute) : minute, fingerprint);
+        int judgedMinute = paces ? Math.clamp(ownMinute, 0, minute) : minute;
+        int keyState = keyStates[0];
+        keyStates[0] = judgedMinute < minute ? rules[0].forEarlierMinute(keyState) : keyState;
+        Fit fit = mainRule().pacedFit(capStates[0], keyStates, judgedMinute, fingerprint);
+        keyStates[0] = keyState;
+        return fit;
     }
 
     /**

@@ -33,11 +33,18 @@ public final class CapRule {
     private static final int MINUTE_BITS = 11;
     private static final int MINUTE_MASK = (1 << MINUTE_BITS) - 1;
 
+    // With exact charges, the count lies below two fields that hold for one event: the thousandths by which its overlaps
+    // with the earlier plays fall short of 1 each, and the step of the key's price. A bare count is thus charged n².
+    private static final int DISCOUNT_SHIFT = 7;
+    private static final int PRICE_SHIFT = 24;
+    private static final int DISCOUNT_MASK = (1 << PRICE_SHIFT) - (1 << DISCOUNT_SHIFT);
+
     private final long budget;
     private final double ofDemand;
     private final int perKey;
     private final int perHour;
     private final boolean spaced;
+    private final boolean exact;
     private final boolean paced;
     private final int firstKey;
     /** The weight of each key that the rule covers, from the first on. */
@@ -69,6 +76,7 @@ public final class CapRule {
         perKey = caps.perKey();
         perHour = caps.perHour();
         spaced = caps.repeats() == Repeats.SPACED;
+        exact = caps.repeats() == Repeats.EXACT && parameters.versions().rollupsHaveOwnCaps();
         paced = caps.selfSet();
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
@@ -153,12 +161,25 @@ public final class CapRule {
     }
 
     int keyState(int plays, int latestMinute) {
-        return spaced ? plays << MINUTE_BITS | latestMinute : plays;
+        return spaced ? plays << MINUTE_BITS | latestMinute : exact ? Math.min(plays, perKey) : plays;
     }
 
     /** The state of a key with these plays, for an event that would count in this minute. */
     int keyState(PlayHistory earlier, int minute, int priceStep) {
-        return keyState(earlier.plays(), earlier.latestMinute());
+        Require.that(
+                priceStep == 0 || (exact && priceStep > 0 && priceStep < Charges.PRICE_STEPS),
+                "a key's price needs exact charges, and a step of the ladder");
+        int plays = earlier.plays();
+        if (!exact || plays >= perKey) {
+            return keyState(plays, earlier.latestMinute());
+        }
+        int discount = plays * KeySpec.UNITS - charges.overlap(earlier, minute);
+        return priceStep << PRICE_SHIFT | discount << DISCOUNT_SHIFT | plays;
+    }
+
+    /** A key's state for an earlier minute than it was made for. An exact charge then assumes the worst. */
+    int forEarlierMinute(int keyState) {
+        return exact ? keyState & ~DISCOUNT_MASK : keyState;
     }
 
     /** Whether the listener has spent more than so many points. */
@@ -194,11 +215,16 @@ public final class CapRule {
     }
 
     private int plays(int keyState) {
-        return spaced ? keyState >>> MINUTE_BITS : keyState;
+        return spaced ? keyState >>> MINUTE_BITS : exact ? keyState & ((1 << DISCOUNT_SHIFT) - 1) : keyState;
     }
 
     /** At least what the event adds to the squared norm: 1, and twice its overlap with each earlier one on the key. */
     private long cost(int[] keyStates, int minute) {
+        if (exact) {
+            int keyState = keyStates[firstKey];
+            int discount = (keyState & DISCOUNT_MASK) >>> DISCOUNT_SHIFT;
+            return Charges.charge((long) plays(keyState) * KeySpec.UNITS - discount, keyState >>> PRICE_SHIFT);
+        }
         long cost = KeySpec.UNITS + repeatCost(keyStates[firstKey], shares[0], minute);
         for (int key = 1; key < shares.length; key++) {
             cost += repeatCost(keyStates[firstKey + key], shares[key], minute);

@@ -23,6 +23,7 @@ public record Caps(
 
     public static final int MAX_PER_KEY = 65_535;
     public static final int MAX_PER_KEY_SPACED = 31;
+    public static final int MAX_PER_KEY_EXACT = 100;
     public static final int MAX_PER_HOUR = 2_047;
 
     /** Self-set caps, as they are on a first day. */
@@ -31,7 +32,7 @@ public record Caps(
     public Caps {
         Objects.requireNonNull(repeats, "caps.repeats");
         Require.range("caps.points", points, 1, MAX_POINTS);
-        Require.range("caps.per_key", perKey, 1, repeats == Repeats.SPACED ? MAX_PER_KEY_SPACED : MAX_PER_KEY);
+        Require.range("caps.per_key", perKey, 1, maxPerKey(repeats));
         Require.range("caps.per_hour", perHour, 0, MAX_PER_HOUR);
         Require.that(selfSetting == null || perHour == 0, "caps that set themselves have no caps.per_hour");
     }
@@ -59,6 +60,14 @@ public record Caps(
                 Objects.requireNonNullElse(perHour, DEFAULT.perHour),
                 Objects.requireNonNullElse(repeats, squared ? Repeats.SQUARED : DEFAULT.repeats),
                 points == null && perHour == null ? new SelfSetting(perKey, null, null, false) : null);
+    }
+
+    static int maxPerKey(Repeats repeats) {
+        return switch (repeats) {
+            case SQUARED -> MAX_PER_KEY;
+            case SPACED -> MAX_PER_KEY_SPACED;
+            case EXACT -> MAX_PER_KEY_EXACT;
+        };
     }
 
     /** With the hints of a configuration file, either of which may be null. */

@@ -5,5 +5,11 @@ public enum Repeats {
     /** n events on a key cost n² points, whenever they happen. */
     SQUARED,
     /** The same within one minute, and less as the events lie further apart, as they then share less of the tree. */
-    SPACED
+    SPACED,
+    /**
+     * Each repeat costs what it adds to the tree's norm, given the minutes of all earlier plays of the key. Only a
+     * ledger that keeps a {@link PlayHistory} can give that discount, and any other charges n². No setting chooses it yet:
+     * it counts more of heavy listeners' repeats, and is to ship with prices by key (journal/cap-state.md).
+     */
+    EXACT
 }

@@ -16,11 +16,7 @@ public record RollupCaps(
             Require.range("rollups.points", points, 1, Caps.MAX_POINTS);
         }
         if (perKey != null) {
-            Require.range(
-                    "rollups.per_key",
-                    perKey,
-                    1,
-                    repeats == Repeats.SPACED ? Caps.MAX_PER_KEY_SPACED : Caps.MAX_PER_KEY);
+            Require.range("rollups.per_key", perKey, 1, Caps.maxPerKey(requireNonNullElse(repeats, Repeats.SQUARED)));
         }
     }
 
@@ -44,9 +40,9 @@ public record RollupCaps(
     Caps beside(Caps main) {
         int mostOnKey = requireNonNullElse(perKey, main.perKey());
         Repeats rule =
-                requireNonNullElse(repeats, mostOnKey > Caps.MAX_PER_KEY_SPACED ? Repeats.SQUARED : main.repeats());
+                requireNonNullElse(repeats, mostOnKey > Caps.maxPerKey(main.repeats()) ? Repeats.SQUARED : main.repeats());
         Require.that(
-                rule == Repeats.SQUARED || mostOnKey <= Caps.MAX_PER_KEY_SPACED,
+                rule != Repeats.SPACED || mostOnKey <= Caps.MAX_PER_KEY_SPACED,
                 "a rollup with spaced repeats needs a rollups.per_key of at most " + Caps.MAX_PER_KEY_SPACED);
         return new Caps(
                 requireNonNullElse(points, main.points()),

@@ -21,6 +21,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Settings as operators write them. Every fault is an {@link IllegalArgumentException} that names the setting. */
 public final class SettingsToml {
+    private static final List<Repeats> REPEATS = List.of(Repeats.SQUARED, Repeats.SPACED);
+
     private static final List<String> NAMES = List.of(
             "key",
             "privacy.epsilon",
@@ -173,7 +175,7 @@ public final class SettingsToml {
                         caps(caps),
                         key,
                         root.tables("rollups").stream()
-                                .map(rollup -> rollup(rollup, caps.choice("repeats", Repeats.class)))
+                                .map(rollup -> rollup(rollup, caps.choice("repeats", REPEATS)))
                                 .toList())
                 .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.fieldNames("by"), key));
     }
@@ -183,7 +185,7 @@ public final class SettingsToml {
                         table.positiveInteger("points", Caps.MAX_POINTS),
                         table.positiveInteger("per_key", Caps.MAX_PER_KEY),
                         table.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
-                        table.choice("repeats", Repeats.class))
+                        table.choice("repeats", REPEATS))
                 .expecting(
                         table.positiveInteger("expected_events", Caps.MAX_POINTS),
                         table.positiveInteger("expected_listeners", Integer.MAX_VALUE));
@@ -200,7 +202,7 @@ public final class SettingsToml {
         RollupCaps caps = RollupCaps.withDefaults(
                 table.positiveInteger("points", Caps.MAX_POINTS),
                 table.positiveInteger("per_key", Caps.MAX_PER_KEY),
-                table.choice("repeats", Repeats.class),
+                table.choice("repeats", REPEATS),
                 mainRepeats);
         try {
             return new KeySpec(fields, share, caps);

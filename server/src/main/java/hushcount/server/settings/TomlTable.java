@@ -116,7 +116,10 @@ final class TomlTable {
     }
 
     <E extends Enum<E>> @Nullable E choice(String name, Class<E> type) {
-        List<E> choices = Arrays.asList(type.getEnumConstants());
+        return choice(name, Arrays.asList(type.getEnumConstants()));
+    }
+
+    <E extends Enum<E>> @Nullable E choice(String name, List<E> choices) {
         String expected = choices.stream()
                 .map(choice -> "\"" + choice.name().toLowerCase(Locale.ROOT) + "\"")
                 .collect(Collectors.joining(" or "));
