@@ -6,12 +6,12 @@ import hushcount.privacy.PlayHistory;
  * A heavy listener's plays in about two bytes a key, sorted by short fingerprint. {@link CompactListWriter} makes it.
  *
  * <pre>
- * list: the audit's account (8), reference minute (2), words (2 each), padding,
+ * list: the audit's account (8), words (2 each), padding,
  *       for each block of 32 words the fingerprint that it starts from (4), padding
  * word: the gap from the fingerprint of the word before (12 bits), above a code (4 bits)
  * </pre>
  *
- * The minutes up to the reference fall into <i>spans</i>, one for each bit that is set in it, and the reference is the
+ * The minutes up to the list's reference minute, which its {@link Head} holds, fall into <i>spans</i>, one for each bit that is set in it, and the reference is the
  * last span by itself. For the reference 600 they are 0-511, 512-575, 576-591, 592-599 and 600. A play's span is all that
  * later charges depend on (see {@link PlayHistory#coarsened}).
  *
@@ -24,10 +24,15 @@ final class CompactList {
     static final int CODE_MASK = (1 << CODE_BITS) - 1;
     static final int FIRST_PAIR_CODE = 11;
     static final int BRIDGE_CODE = 15;
+    static final int LONGEST_GAP = (1 << GAP_BITS) - 1;
     static final int BLOCK_WORDS = 32;
+    static final int WORDS_IN_LONG = 4;
+    /** Times a value, it gives that value in each of a long's words. */
+    static final long EACH_WORD = 0x0001_0001_0001_0001L;
 
-    private static final int REFERENCE = 8;
-    private static final int WORDS = 10;
+    private static final int NEIGHBOURS = 2;
+    private static final int SIGN = Integer.SIZE - 1;
+    private static final int WORDS = 8;
 
     private CompactList() {}
 
@@ -36,7 +41,7 @@ final class CompactList {
     }
 
     static int blocks(int length) {
-        return Math.ceilDiv(length, BLOCK_WORDS);
+        return (length + BLOCK_WORDS - 1) / BLOCK_WORDS;
     }
 
     static long word(long list, int place) {
@@ -48,52 +53,72 @@ final class CompactList {
         return Memory.roundUp(word(list, length), Integer.BYTES) + (long) Integer.BYTES * block;
     }
 
-    static int reference(long list) {
-        return Memory.getChar(list + REFERENCE);
-    }
-
-    static void setReference(long list, int minute) {
-        Memory.putChar(list + REFERENCE, minute);
-    }
-
     /** The span of a minute that is not after the reference. */
     static int spanOf(int minute, int reference) {
         return Integer.bitCount(reference >>> (Integer.SIZE - Integer.numberOfLeadingZeros(minute ^ reference)));
     }
 
     /** Fingerprints are evenly spread, so a key lies in or near this block. */
-    static int likelyBlock(int length, long onKey) {
-        return Hashing.below(onKey, length) / BLOCK_WORDS;
+    static int likelyBlock(int length, long play) {
+        return Hashing.below(play, length) / BLOCK_WORDS;
     }
 
     /** The block in which a fingerprint's words begin, if it has any. */
-    static int findBlock(long list, int length, long onKey, int bits) {
-        int wanted = (int) Play.fingerprint(onKey, bits);
-        int block = likelyBlock(length, onKey);
-        while (block > 0 && Memory.getInt(blockStart(list, length, block)) >= wanted) {
+    static int findBlock(long list, int length, long play, int bits) {
+        int wanted = (int) Play.fingerprint(play, bits);
+        int last = blocks(length) - 1;
+        int likely = likelyBlock(length, play);
+        // Counting among the likely block's neighbours needs no branch, and seldom leaves work for the loops.
+        int first = Math.max(0, likely - NEIGHBOURS);
+        int block = first;
+        for (int step = 1; step <= 2 * NEIGHBOURS; step++) {
+            block += (Memory.getInt(blockStart(list, length, Math.min(last, first + step))) - wanted) >>> SIGN;
+        }
+        block = Math.min(block, last);
+        while (Memory.getInt(blockStart(list, length, block)) >= wanted && block > 0) {
             block--;
         }
-        while (block + 1 < blocks(length) && Memory.getInt(blockStart(list, length, block + 1)) < wanted) {
+        while (block < last && Memory.getInt(blockStart(list, length, block + 1)) < wanted) {
             block++;
         }
         return block;
     }
 
     /** Adds the plays that have the key's short fingerprint, each at the last minute of its span. */
-    static void collect(long list, int length, long onKey, int bits, PlayHistory history) {
-        int wanted = (int) Play.fingerprint(onKey, bits);
-        int block = findBlock(list, length, onKey, bits);
-        int fingerprint = Memory.getInt(blockStart(list, length, block));
-        for (long at = word(list, block * BLOCK_WORDS), end = word(list, length); at < end; at += Character.BYTES) {
+    static void collect(long list, int length, int reference, long play, int bits, PlayHistory history) {
+        int block = findBlock(list, length, play, bits);
+        int distance = (int) Play.fingerprint(play, bits) - Memory.getInt(blockStart(list, length, block));
+        long at = word(list, block * BLOCK_WORDS);
+        // Skips the words below the key, four at a time and without a branch. What it reads past the last word can only
+        // take it past the end.
+        int sum = 0;
+        int skipped = 0;
+        int longs = 0;
+        for (int step = 0; step < BLOCK_WORDS / WORDS_IN_LONG; step++) {
+            int gaps = sumOfGaps(at + (long) Long.BYTES * step);
+            sum += gaps;
+            int isBelow = (sum - distance) >> SIGN;
+            skipped += gaps & isBelow;
+            longs -= isBelow;
+        }
+        distance -= skipped;
+        at += (long) Long.BYTES * longs;
+        for (long end = word(list, length); at < end; at += Character.BYTES) {
             int word = Memory.getChar(at);
-            fingerprint += word >>> CODE_BITS;
-            if (fingerprint >= wanted) {
-                if (fingerprint > wanted) {
-                    return;
-                }
-                addPlays(word & CODE_MASK, reference(list), history);
+            distance -= word >>> CODE_BITS;
+            if (distance < 0) {
+                return;
+            }
+            if (distance == 0) {
+                addPlays(word & CODE_MASK, reference, history);
             }
         }
+    }
+
+    /** Of the four words at an address. */
+    static int sumOfGaps(long address) {
+        long gaps = (Memory.getLong(address) >>> CODE_BITS) & (EACH_WORD * LONGEST_GAP);
+        return (int) ((gaps * EACH_WORD) >>> (Long.SIZE - Character.SIZE));
     }
 
     static void addPlays(int code, int reference, PlayHistory history) {

@@ -5,18 +5,19 @@ import static hushcount.server.ledger.slot.CompactList.BRIDGE_CODE;
 import static hushcount.server.ledger.slot.CompactList.CODE_BITS;
 import static hushcount.server.ledger.slot.CompactList.CODE_MASK;
 import static hushcount.server.ledger.slot.CompactList.FIRST_PAIR_CODE;
+import static hushcount.server.ledger.slot.CompactList.LONGEST_GAP;
+import static hushcount.server.ledger.slot.CompactList.WORDS_IN_LONG;
 
 import hushcount.privacy.PlayHistory;
 
 /** Writes one {@link CompactList} after another. */
 final class CompactListWriter {
-    private static final int LONGEST_GAP = (1 << CompactList.GAP_BITS) - 1;
     private static final int SPANS_WITH_PAIRS = BRIDGE_CODE - FIRST_PAIR_CODE;
 
     private final PlayHistory history = new PlayHistory();
     private final int[] playsInSpan = new int[FIRST_PAIR_CODE];
-    /** By a code of the old list: the code for the same plays under the new reference. */
-    private final int[] agedCodes = new int[CODE_MASK + 1];
+    /** Four bits for each code of the old list: the code for the same plays under the new reference. */
+    private long agedCodes;
 
     private int reference;
     /** The address of the next word, and the fingerprint of the last one that was written. */
@@ -55,8 +56,7 @@ final class CompactListWriter {
      * Writes a list's plays and new ones as another list, and tells the new plays what came before each. Returns the
      * new length.
      */
-    int merge(long old, int oldLength, NewPlays news, long list, int newReference) {
-        int oldReference = CompactList.reference(old);
+    int merge(long old, int oldLength, int oldReference, NewPlays news, long list, int newReference) {
         begin(list, newReference);
         ageCodes(CompactList.spanOf(oldReference, newReference));
         in = CompactList.word(old, 0);
@@ -74,7 +74,6 @@ final class CompactListWriter {
     }
 
     private void begin(long list, int newReference) {
-        CompactList.setReference(list, newReference);
         reference = newReference;
         out = CompactList.word(list, 0);
         writtenFingerprint = 0;
@@ -82,27 +81,35 @@ final class CompactListWriter {
 
     /** The old spans before the one that holds the old reference stay as they are, and the others join that one. */
     private void ageCodes(int lastSpan) {
-        for (int span = 0; span < FIRST_PAIR_CODE; span++) {
-            agedCodes[span] = Math.min(span, lastSpan);
-        }
-        for (int span = 0; span < SPANS_WITH_PAIRS; span++) {
-            agedCodes[FIRST_PAIR_CODE + span] = FIRST_PAIR_CODE + Math.min(span, lastSpan);
+        agedCodes = 0;
+        for (int code = 0; code < BRIDGE_CODE; code++) {
+            int first = code < FIRST_PAIR_CODE ? 0 : FIRST_PAIR_CODE;
+            agedCodes |= (long) Math.min(code, first + lastSpan) << (CODE_BITS * code);
         }
     }
 
     /** Leaves out the old bridges, since new keys may have made them needless. */
     private void copyBelow(int bound, long end) {
-        for (; in < end; in += Character.BYTES) {
-            int word = Memory.getChar(in);
-            int fingerprint = readFingerprint + (word >>> CODE_BITS);
-            if (fingerprint >= bound) {
-                return;
+        // The loop runs on local copies, which the JIT can keep in registers.
+        long from = in;
+        long to = out;
+        int read = readFingerprint;
+        int written = writtenFingerprint;
+        for (; from < end; from += Character.BYTES) {
+            int word = Memory.getChar(from);
+            if (read + (word >>> CODE_BITS) >= bound) {
+                break;
             }
-            readFingerprint = fingerprint;
+            read += word >>> CODE_BITS;
             if ((word & CODE_MASK) != BRIDGE_CODE) {
-                writeWord(fingerprint, agedCodes[word & CODE_MASK]);
+                to = writeWord(to, read - written, (int) (agedCodes >>> (CODE_BITS * (word & CODE_MASK))) & CODE_MASK);
+                written = read;
             }
         }
+        in = from;
+        out = to;
+        readFingerprint = read;
+        writtenFingerprint = written;
     }
 
     private void readKey(int fingerprint, long end, int oldReference) {
@@ -124,28 +131,33 @@ final class CompactListWriter {
             int span = Integer.numberOfTrailingZeros(spans);
             for (int left = playsInSpan[span]; left > 0; ) {
                 boolean pair = left > 1 && span < SPANS_WITH_PAIRS;
-                writeWord(fingerprint, pair ? FIRST_PAIR_CODE + span : span);
+                out = writeWord(out, fingerprint - writtenFingerprint, pair ? FIRST_PAIR_CODE + span : span);
+                writtenFingerprint = fingerprint;
                 left -= pair ? 2 : 1;
             }
             playsInSpan[span] = 0;
         }
     }
 
-    private void writeWord(int fingerprint, int code) {
-        int gap = fingerprint - writtenFingerprint;
-        for (; gap > LONGEST_GAP; gap -= LONGEST_GAP, out += Character.BYTES) {
-            Memory.putChar(out, LONGEST_GAP << CODE_BITS | BRIDGE_CODE);
+    /** Returns the address of the next word. */
+    private static long writeWord(long address, int wholeGap, int code) {
+        long at = address;
+        int gap = wholeGap;
+        for (; gap > LONGEST_GAP; gap -= LONGEST_GAP, at += Character.BYTES) {
+            Memory.putChar(at, LONGEST_GAP << CODE_BITS | BRIDGE_CODE);
         }
-        Memory.putChar(out, gap << CODE_BITS | code);
-        out += Character.BYTES;
-        writtenFingerprint = fingerprint;
+        Memory.putChar(at, gap << CODE_BITS | code);
+        return at + Character.BYTES;
     }
 
     private int finish(long list) {
         int length = (int) ((out - CompactList.word(list, 0)) / Character.BYTES);
+        // Padding is zero, so that equal lists have equal bytes.
+        Memory.putChar(out, 0);
+        Memory.putInt(list + CompactList.bytes(length) - Integer.BYTES, 0);
         for (int block = 0, fingerprint = 0; block < CompactList.blocks(length); block++) {
-            for (int place = Math.max(0, block - 1) * BLOCK_WORDS; place < block * BLOCK_WORDS; place++) {
-                fingerprint += Memory.getChar(CompactList.word(list, place)) >>> CODE_BITS;
+            for (int place = Math.max(0, block - 1) * BLOCK_WORDS; place < block * BLOCK_WORDS; place += WORDS_IN_LONG) {
+                fingerprint += CompactList.sumOfGaps(CompactList.word(list, place));
             }
             Memory.putInt(CompactList.blockStart(list, length, block), fingerprint);
         }

@@ -26,9 +26,8 @@ public record EffectLayout(int keys) {
         return counted;
     }
 
-    /** Whether the effect has the fingerprint of the key with this hash. */
+    /** Whether the effect is on the key for which the {@link KeyHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
-        long onKey = Play.onKey(effects.listenerHash(effect), keyIndex, keyHash);
-        return Play.areOnOneKey(effects.play(effect, keyIndex), onKey, Play.FINGERPRINT_BITS);
+        return Play.areOnOneKey(effects.play(effect, keyIndex), Play.of(keyHash, keyIndex, 0, 0), Play.FINGERPRINT_BITS);
     }
 }

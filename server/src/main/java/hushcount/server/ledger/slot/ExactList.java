@@ -27,14 +27,14 @@ final class ExactList {
     }
 
     /** Fingerprints are evenly spread, so a key lies near this place. */
-    static int likelyPlace(int length, long onKey) {
-        return Hashing.below(onKey, length);
+    static int likelyPlace(int length, long play) {
+        return Hashing.below(play, length);
     }
 
     /** Adds the plays whose fingerprints agree with the key's in their first bits. */
-    static void collect(long list, int length, long onKey, int bits, PlayHistory history) {
-        long wanted = Play.fingerprint(onKey, bits);
-        int place = likelyPlace(length, onKey);
+    static void collect(long list, int length, long play, int bits, PlayHistory history) {
+        long wanted = Play.fingerprint(play, bits);
+        int place = likelyPlace(length, play);
         while (place > 0 && Play.fingerprint(play(list, place - 1), bits) >= wanted) {
             place--;
         }
@@ -68,7 +68,7 @@ final class ExactList {
                 }
             }
             for (int end = news.takeKey(next, history); next < end; next++) {
-                Memory.putLong(address(list, written++), news.play(next));
+                Memory.putLong(address(list, written++), Play.withoutKeyIndex(news.play(next)));
             }
         }
         while (read < oldLength) {

@@ -19,9 +19,11 @@ record ImageHeader(
         long listBytes,
         int listeners,
         int listenerRoom,
+        long salt,
         int plays,
         int indexedPlays,
-        int playRoom) {
+        int playRoom,
+        int expectedPlays) {
     private static final int VERSION = 1;
 
     static ImageHeader of(Region region, HashRange range, long ids, long idCapacity, boolean onlyIds) {
@@ -35,9 +37,11 @@ record ImageHeader(
                 region.listBytes,
                 region.listeners,
                 region.listenerRoom,
+                region.salt,
                 region.plays,
                 region.indexedPlays,
-                region.playRoom);
+                region.playRoom,
+                region.expectedPlays);
     }
 
     void writeTo(MemorySegment image) {
@@ -53,9 +57,11 @@ record ImageHeader(
                 .putLong(listBytes)
                 .putInt(listeners)
                 .putInt(listenerRoom)
+                .putLong(salt)
                 .putInt(plays)
                 .putInt(indexedPlays)
-                .putInt(playRoom);
+                .putInt(playRoom)
+                .putInt(expectedPlays);
     }
 
     static ImageHeader readFrom(MemorySegment image, int keys) throws IOException {
@@ -80,6 +86,8 @@ record ImageHeader(
                 in.getLong(),
                 in.getInt(),
                 in.getInt(),
+                in.getLong(),
+                in.getInt(),
                 in.getInt(),
                 in.getInt(),
                 in.getInt());
@@ -91,9 +99,11 @@ record ImageHeader(
         region.listBytes = listBytes;
         region.listeners = listeners;
         region.listenerRoom = listenerRoom;
+        region.salt = salt;
         region.plays = plays;
         region.indexedPlays = indexedPlays;
         region.playRoom = playRoom;
+        region.expectedPlays = expectedPlays;
         region.locate();
         if (region.usedBytes() != imageBytes) {
             throw new IOException("a slot's image has " + imageBytes + " bytes, and its header " + region.usedBytes());

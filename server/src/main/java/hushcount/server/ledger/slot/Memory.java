@@ -55,6 +55,10 @@ final class Memory {
         MemorySegment.copy(ALL, from, ALL, to, bytes);
     }
 
+    static boolean areEqual(long first, long second, long bytes) {
+        return MemorySegment.mismatch(ALL, first, first + bytes, ALL, second, second + bytes) < 0;
+    }
+
     static void clear(long address, long bytes) {
         ALL.asSlice(address, bytes).fill((byte) 0);
     }

@@ -4,11 +4,14 @@ import hushcount.privacy.Charges;
 import hushcount.privacy.Parameters;
 
 /**
- * An event on one of its keys, as one {@code long}. Effects, the recent plays and exact lists all hold this form.
+ * An event on one of its keys, as one {@code long}.
  *
  * <pre>
- * low bits first: minute of the day (11), refused (1), step of the key's price (6), key index (3), key fingerprint (43)
+ * low bits first: minute of the day (11), refused (1), step of the key's price (6), key index (3), key (43)
  * </pre>
+ *
+ * In an effect the key is the low bits of its hash. In a slot it is the listener's own {@linkplain #fingerprinted
+ * fingerprint} of that.
  */
 final class Play {
     static final int FINGERPRINT_BITS = 43;
@@ -20,19 +23,28 @@ final class Play {
     private static final int PRICE_SHIFT = 12;
     private static final int KEY_INDEX_SHIFT = 18;
     private static final int FINGERPRINT_SHIFT = Long.SIZE - FINGERPRINT_BITS;
+    private static final long KEY_MASK = -1L << FINGERPRINT_SHIFT;
 
     private Play() {}
 
-    /**
-     * A play without its minute and price. The fingerprint depends on the listener too, so that no two keys are
-     * confused for everyone.
-     */
-    static long onKey(long listenerHash, int keyIndex, long keyHash) {
-        return (Hashing.mix(listenerHash, keyHash) & -1L << FINGERPRINT_SHIFT) | (long) keyIndex << KEY_INDEX_SHIFT;
+    /** In an effect's form. */
+    static long of(long keyHash, int keyIndex, int minute, int priceStep) {
+        return keyHash << FINGERPRINT_SHIFT | (long) keyIndex << KEY_INDEX_SHIFT | (long) priceStep << PRICE_SHIFT | minute;
     }
 
-    static long of(long onKey, int minute, int priceStep) {
-        return onKey | (long) priceStep << PRICE_SHIFT | minute;
+    /**
+     * Turns an effect's play into a slot's. The fingerprint depends on the listener, so that short ones confuse no two
+     * keys for everyone.
+     *
+     * @param origin a play in an effect's form, which is the same for all of an account's plays
+     */
+    static long fingerprinted(long play, long listenerHash, long origin) {
+        return (Hashing.mix(listenerHash, (play & KEY_MASK) - (origin & KEY_MASK)) & KEY_MASK) | (play & ~KEY_MASK);
+    }
+
+    /** Lists leave the key index out, so that two accounts' lists can be equal. */
+    static long withoutKeyIndex(long play) {
+        return play & ~((Parameters.MAX_KEYS - 1L) << KEY_INDEX_SHIFT);
     }
 
     /** The first bits of the fingerprint. */

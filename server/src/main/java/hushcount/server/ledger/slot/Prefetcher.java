@@ -4,113 +4,122 @@ import hushcount.wire.EventColumns;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the cache lines that a block of events will need into the cache, and changes no verdict. Java has no
- * instruction for that, so it lists addresses and loads them in a loop so short that the processor waits for many at once.
- * Each round finds its addresses in the lines of the round before.
+ * Brings all that a block of events will need into the cache, in rounds. Each round finds its addresses in the lines of
+ * the round before. It avoids branches on what it reads, and so only guesses. A wrong guess changes no verdict.
  */
 final class Prefetcher {
+    /** So many plays before and after a key's likely place in an exact list are fetched. */
+    private static final int EXACT_REACH = 7;
+
+    /** By event: the likely number of its listener. */
+    final int[] guesses = new int[SlotJudge.CAPACITY];
+
     private final Precision[] precisions;
-    private final long[] addresses;
-    private int count;
+    private final Lines lines = new Lines(4 * SlotJudge.CAPACITY);
 
-    /** The events whose listeners seem to be known, with their regions and numbers. */
-    private final int[] known = new int[SlotJudge.CAPACITY];
-
+    // For each event that has a slot.
+    private final int[] places = new int[SlotJudge.CAPACITY];
     private final Region[] regions = new Region[SlotJudge.CAPACITY];
-    private final int[] listeners = new int[SlotJudge.CAPACITY];
-    private int knownCount;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads.
-    private int sum;
+    private final long[] hashes = new long[SlotJudge.CAPACITY];
+    private final long[] plays = new long[SlotJudge.CAPACITY];
+    private int count;
 
     Prefetcher(Precision[] precisions) {
         this.precisions = precisions;
-        this.addresses = new long[SlotJudge.CAPACITY * (2 + 2 * precisions.length)];
     }
 
     void fetch(@Nullable Slot[] slots, EventColumns events, long[][] keyHashes) {
         listFiltersAndIndexes(slots, events);
-        load();
-        listHeads(slots, events);
-        load();
+        lines.fetch();
+        listHeads();
+        lines.fetch();
         for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
-            listLists(events, keyIndex, keyHashes[keyIndex]);
-            load();
-            listBlocks(events, keyIndex, keyHashes[keyIndex]);
-            load();
+            hashKeys(keyIndex, keyHashes[keyIndex]);
+            listIndexesAndLists(keyIndex);
+            lines.fetch();
+            listRecentPlays();
+            listBlocks(keyIndex);
+            lines.fetch();
         }
     }
 
     private void listFiltersAndIndexes(@Nullable Slot[] slots, EventColumns events) {
-        for (int event = 0; event < events.size(); event++) {
-            Slot slot = slots[event];
-            if (slot != null) {
-                long hash = events.listenerHashes[event];
-                add(IdFilter.line(slot.region(), IdFilter.hash(hash, events.fingerprints[event])));
-                add(slot.region().listenerIndex.home(Listeners.indexHash(hash, events.listenerTags[event])));
-            }
-        }
-    }
-
-    private void listHeads(@Nullable Slot[] slots, EventColumns events) {
-        knownCount = 0;
+        count = 0;
         for (int event = 0; event < events.size(); event++) {
             Slot slot = slots[event];
             if (slot != null) {
                 Region region = slot.region();
-                NumberIndex index = region.listenerIndex;
-                long hash = Listeners.indexHash(events.listenerHashes[event], events.listenerTags[event]);
-                int listener = index.number(index.seek(index.home(hash), hash));
-                if (listener != Listeners.ABSENT) {
-                    known[knownCount] = event;
-                    regions[knownCount] = region;
-                    listeners[knownCount++] = listener;
-                    add(region.head(listener));
-                    add(region.head(listener + 1) - 1);
-                }
+                long listenerHash = events.listenerHashes[event];
+                places[count] = event;
+                regions[count] = region;
+                hashes[count] = Listeners.indexHash(region, listenerHash, events.listenerTags[event]);
+                lines.add(IdFilter.line(region, IdFilter.hash(listenerHash, events.fingerprints[event])));
+                lines.add(region.listenerIndex.home(hashes[count++]));
             }
         }
     }
 
-    private void listLists(EventColumns events, int keyIndex, long[] keyHashes) {
-        for (int at = 0; at < knownCount; at++) {
+    /** Drops the events whose listeners seem to be new. */
+    private void listHeads() {
+        int known = 0;
+        for (int at = 0; at < count; at++) {
             Region region = regions[at];
-            long onKey = Play.onKey(events.listenerHashes[known[at]], keyIndex, keyHashes[known[at]]);
-            long account = Head.account(region.head(listeners[at]), keyIndex);
-            int length = Head.listLength(account);
-            add(region.playIndex.home(RecentPlays.indexHash(listeners[at], onKey, precisions[keyIndex])));
-            add(
-                    Head.hasCompactList(account)
-                            ? CompactList.blockStart(
-                                    region.list(account), length, CompactList.likelyBlock(length, onKey))
-                            : ExactList.address(region.list(account), ExactList.likelyPlace(length, onKey)));
+            int guess = Listeners.guess(region, hashes[at]);
+            guesses[places[at]] = guess;
+            Listeners.listHead(region, guess, lines);
+            places[known] = places[at];
+            regions[known] = region;
+            known += ~guess >>> (Integer.SIZE - 1);
+        }
+        count = known;
+    }
+
+    private void hashKeys(int keyIndex, long[] keyHashes) {
+        for (int at = 0; at < count; at++) {
+            int event = places[at];
+            plays[at] = Head.fingerprinted(regions[at].head(guesses[event]), precisions.length, keyIndex, Play.of(keyHashes[event], keyIndex, 0, 0));
+            hashes[at] = RecentPlays.indexHash(guesses[event], plays[at], precisions[keyIndex]);
         }
     }
 
-    private void listBlocks(EventColumns events, int keyIndex, long[] keyHashes) {
-        for (int at = 0; at < knownCount; at++) {
-            long account = Head.account(regions[at].head(listeners[at]), keyIndex);
+    private void listIndexesAndLists(int keyIndex) {
+        for (int at = 0; at < count; at++) {
+            long account = account(at, keyIndex);
+            long list = regions[at].list(account);
+            int length = Head.listLength(account);
+            lines.add(regions[at].playIndex.home(hashes[at]));
+            if (Head.hasCompactList(account)) {
+                lines.add(CompactList.blockStart(list, length, CompactList.likelyBlock(length, plays[at])));
+            } else {
+                int place = ExactList.likelyPlace(length, plays[at]);
+                lines.add(ExactList.address(list, Math.max(0, place - EXACT_REACH)));
+                lines.add(ExactList.address(list, place));
+                lines.add(ExactList.address(list, Math.min(length, place + EXACT_REACH)));
+            }
+        }
+    }
+
+    private void listRecentPlays() {
+        for (int at = 0; at < count; at++) {
+            Region region = regions[at];
+            lines.add(region.recentPlay(region.playIndex.guess(hashes[at], region.indexedPlays)));
+        }
+    }
+
+    private void listBlocks(int keyIndex) {
+        for (int at = 0; at < count; at++) {
+            long account = account(at, keyIndex);
             if (Head.hasCompactList(account)) {
                 long list = regions[at].list(account);
-                long onKey = Play.onKey(events.listenerHashes[known[at]], keyIndex, keyHashes[known[at]]);
-                int block =
-                        CompactList.findBlock(list, Head.listLength(account), onKey, precisions[keyIndex].heavyBits());
-                add(CompactList.word(list, block * CompactList.BLOCK_WORDS));
-                add(CompactList.word(list, (block + 1) * CompactList.BLOCK_WORDS - 1));
+                int block = CompactList.findBlock(
+                        list, Head.listLength(account), plays[at], precisions[keyIndex].heavyBits());
+                lines.add(CompactList.word(list, block * CompactList.BLOCK_WORDS));
+                lines.add(CompactList.word(list, (block + 1) * CompactList.BLOCK_WORDS - 1));
             }
         }
     }
 
-    private void add(long address) {
-        addresses[count++] = address;
-    }
-
-    private void load() {
-        int loaded = 0;
-        for (int at = 0; at < count; at++) {
-            loaded += Memory.getByte(addresses[at]);
-        }
-        sum += loaded;
-        count = 0;
+    private long account(int at, int keyIndex) {
+        return Head.account(regions[at].head(guesses[places[at]]), keyIndex);
     }
 }

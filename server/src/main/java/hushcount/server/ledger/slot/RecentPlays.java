@@ -42,19 +42,33 @@ final class RecentPlays {
     /** Enters the plays that the index lacks. The region may move. */
     static void index(Region region, Precision[] precisions) {
         if (region.plays > region.playRoom) {
-            region.resize(region.listenerRoom, Math.max(LEAST_ROOM, region.plays + region.plays / 2));
+            region.growPlayIndex(nextRoom(region.plays, region.expectedPlays));
         }
-        for (int number = region.indexedPlays; number < region.plays; number++) {
-            long play = play(region, number);
-            region.playIndex.add(indexHash(listener(region, number), play, precisions[Play.keyIndex(play)]), number);
+        if (region.plays - region.indexedPlays > region.keys) {
+            region.playIndex.addAll(region.indexedPlays, region.plays, number -> indexHash(region, number, precisions));
+            region.indexedPlays = region.plays;
         }
-        region.indexedPlays = region.plays;
+        // The cells of an event that has just been judged are in the cache.
+        for (; region.indexedPlays < region.plays; region.indexedPlays++) {
+            region.playIndex.add(indexHash(region, region.indexedPlays, precisions), region.indexedPlays);
+        }
+    }
+
+    /** Each growth enters all plays again, so the index takes just two steps to a little more than is expected. */
+    private static int nextRoom(int plays, int expected) {
+        int ample = expected + expected / 8;
+        return plays < ample / 2 ? ample / 2 : plays < ample ? ample : Math.max(LEAST_ROOM, plays + plays / 2);
+    }
+
+    private static long indexHash(Region region, int number, Precision[] precisions) {
+        long play = play(region, number);
+        return indexHash(listener(region, number), play, precisions[Play.keyIndex(play)]);
     }
 
     /** Adds the listener's indexed plays whose fingerprints agree with the key's in their first bits. */
-    static void collect(Region region, int listener, long onKey, Precision precision, int bits, PlayHistory history) {
+    static void collect(Region region, int listener, long wanted, Precision precision, int bits, PlayHistory history) {
         NumberIndex index = region.playIndex;
-        long hash = indexHash(listener, onKey, precision);
+        long hash = indexHash(listener, wanted, precision);
         for (long cell = index.home(hash); ; cell = index.next(cell)) {
             cell = index.seek(cell, hash);
             int number = index.number(cell);
@@ -62,7 +76,7 @@ final class RecentPlays {
                 return;
             }
             long play = play(region, number);
-            if (listener(region, number) == listener && Play.areOnOneKey(play, onKey, bits)) {
+            if (listener(region, number) == listener && Play.areOnOneKey(play, wanted, bits)) {
                 history.add(Play.minute(play));
             }
         }

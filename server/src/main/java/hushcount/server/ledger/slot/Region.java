@@ -18,6 +18,8 @@ final class Region implements AutoCloseable {
     static final int HEADER_BYTES = 2 * Memory.LINE_BYTES;
 
     private static final int LEAST_RESERVE_BYTES = 1 << 16;
+    private static final int LARGE_BYTES = 4 * HugePages.BYTES;
+    private static final int PAGE_BYTES = 4096;
 
     final int keys;
     final int headBytes;
@@ -36,11 +38,19 @@ final class Region implements AutoCloseable {
     /** How many listeners the heads and their index have room for. */
     int listenerRoom;
 
+    /**
+     * Producers choose listeners' hashes, and without this could put them all into one place in the index. It is taken
+     * from the first key's hash, whose secret only servers have.
+     */
+    long salt;
+
     int plays;
     /** How many of the recent plays are in their index, and how many it has room for. */
     int indexedPlays;
 
     int playRoom;
+    /** How many recent plays the last repacking took in. About as many will come before the next. */
+    int expectedPlays;
 
     private HugePages pages;
     private long limit;
@@ -60,9 +70,14 @@ final class Region implements AutoCloseable {
         return new Region(reserve(bytes + furtherBytes, bytes), keys, filterLines);
     }
 
-    /** @param usedBytes how many are sure to be used, so that huge pages waste nothing on them */
+    /** @param usedBytes how many are sure to be used, so that huge pages waste little on them */
     static HugePages reserve(long mostBytes, long usedBytes) {
-        return new HugePages(2 * mostBytes + LEAST_RESERVE_BYTES, usedBytes);
+        return new HugePages(2 * mostBytes + LEAST_RESERVE_BYTES, hugeBytes(usedBytes));
+    }
+
+    /** A large region's last huge page is taken whole. The index of recent plays will lie there, which is read at random. */
+    private static long hugeBytes(long usedBytes) {
+        return usedBytes < LARGE_BYTES ? usedBytes : Memory.roundUp(usedBytes, HugePages.BYTES);
     }
 
     /** Works out the parts' addresses from their sizes. */
@@ -96,6 +111,11 @@ final class Region implements AutoCloseable {
         return recentPlay(plays) - start();
     }
 
+    /** The memory that the system has had to provide. */
+    long residentBytes() {
+        return Memory.roundUp(Math.max(usedBytes(), hugeBytes(playIndex.end() - start())), PAGE_BYTES);
+    }
+
     MemorySegment used() {
         return pages.memory().asSlice(0, usedBytes());
     }
@@ -111,25 +131,34 @@ final class Region implements AutoCloseable {
         }
     }
 
-    /** Enlarges the heads or the index of recent plays. That index is left empty, and so is the listeners' if it moved. */
-    void resize(int newListenerRoom, int newPlayRoom) {
-        boolean listenersMove = newListenerRoom != listenerRoom;
+    /** Enlarges the heads, and leaves their index empty. */
+    void growListeners(int room) {
         long oldBytes = usedBytes();
-        long oldRecentOffset = recentPlays - start();
-        listenerRoom = newListenerRoom;
-        playRoom = newPlayRoom;
+        long oldOffset = listenerIndex.end() - start();
+        listenerRoom = room;
+        moveEnd(oldBytes, oldOffset);
+        listenerIndex.clear();
+    }
+
+    /** Enlarges the index of recent plays, and leaves it empty. */
+    void growPlayIndex(int room) {
+        long oldBytes = usedBytes();
+        long oldOffset = recentPlays - start();
+        playRoom = room;
+        moveEnd(oldBytes, oldOffset);
+        playIndex.clear();
+        indexedPlays = 0;
+    }
+
+    /** After a part has grown, moves all that lay from an offset on to the region's new end. */
+    private void moveEnd(long oldBytes, long oldOffset) {
         locate();
         if (recentPlay(plays) > limit) {
             moveToNewPages(oldBytes, usedBytes());
         } else {
-            expectUseUpTo(recentPlay(plays));
+            expectUseUpTo(start() + hugeBytes(playIndex.end() - start()));
         }
-        Memory.copy(start() + oldRecentOffset, recentPlays, (long) RecentPlays.RECORD_BYTES * plays);
-        if (listenersMove) {
-            listenerIndex.clear();
-        }
-        playIndex.clear();
-        indexedPlays = 0;
+        Memory.copy(start() + oldOffset, recentPlay(plays) - (oldBytes - oldOffset), oldBytes - oldOffset);
     }
 
     private void moveToNewPages(long oldBytes, long neededBytes) {

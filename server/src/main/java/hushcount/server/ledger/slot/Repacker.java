@@ -30,6 +30,11 @@ final class Repacker {
     /** By account, where its recent plays start. An account's number is {@code listener * keys + keyIndex}. */
     private final int[] starts;
 
+    /** The offsets of old lists that stay as they are, and that are still to be copied. */
+    private long stretchStart;
+
+    private long stretchEnd;
+
     Repacker(Calibration calibration, Precision[] precisions, Region from, HashRange part) {
         this.from = from;
         this.precisions = precisions;
@@ -66,16 +71,21 @@ final class Repacker {
         // Some room for new listeners spares the first of them a move of the index.
         int listenerRoom = kept.length + kept.length / 8;
         long listenerBytes = (long) from.headBytes * listenerRoom + NumberIndex.bytesFor(listenerRoom);
-        Region to = Region.empty(from.keys, filterLines, mostListBytes() + listenerBytes);
+        long mostListBytes = mostListBytes();
+        Region to = Region.empty(from.keys, filterLines, mostListBytes + listenerBytes);
         try {
-            // The heads will follow the lists, whose size is not known yet. They wait at the end of the space.
-            long waitingHeads = to.lists + mostListBytes();
             to.expectUseUpTo(to.lists + from.listBytes * kept.length / Math.max(1, from.listeners) + listenerBytes);
+            // The heads will follow the lists, whose size is not known yet. They wait behind the most that those can take.
+            long waitingHeads = to.lists + mostListBytes;
+            copyHeads(waitingHeads);
             for (int listener = 0; listener < kept.length; listener++) {
-                copyListener(kept[listener], to, waitingHeads + (long) to.headBytes * listener);
+                copyLists(kept[listener], waitingHeads + (long) to.headBytes * listener, to);
             }
+            finishStretch(to);
             to.listeners = kept.length;
             to.listenerRoom = listenerRoom;
+            to.expectedPlays = (int) ((long) plays.length * kept.length / Math.max(1, from.listeners));
+            to.salt = from.salt;
             to.locate();
             Memory.copy(waitingHeads, to.heads, (long) to.headBytes * kept.length);
             to.listenerIndex.clear();
@@ -104,26 +114,81 @@ final class Repacker {
         return bytes;
     }
 
-    private void copyListener(int listener, Region to, long head) throws AuditException {
-        Memory.copy(from.head(listener), head, from.headBytes);
-        for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
-            long account = Head.account(head, keyIndex);
-            int number = listener * from.keys + keyIndex;
-            if (starts[number] == starts[number + 1]) {
-                Memory.copy(from.list(account), to.lists + to.listBytes, Head.listBytes(account));
-                Head.setList(account, to.listBytes, Head.hasCompactList(account), Head.listLength(account));
-            } else {
-                merge(account, keyIndex, number, to);
+    private void copyHeads(long address) {
+        for (int first = 0, end = 1; first < kept.length; first = end++) {
+            while (end < kept.length && kept[end] == kept[end - 1] + 1) {
+                end++;
             }
-            if (Head.listLength(account) > 0
-                    && !CapAudit.isCoveredBy(Memory.getLong(to.list(account)), Head.capState(account))) {
-                throw new AuditException("the ledger's log charges a listener less than its events cost");
-            }
-            to.listBytes += Head.listBytes(account);
+            Memory.copy(from.head(kept[first]), address + (long) from.headBytes * first, (long) from.headBytes * (end - first));
         }
     }
 
-    /** The account is a copy that still points into the old lists. Afterwards it points into the new ones. */
+    /** The head is a copy that still points into the old lists. Afterwards it points into the new ones. */
+    private void copyLists(int listener, long head, Region to) throws AuditException {
+        int firstAccount = listener * from.keys;
+        if (starts[firstAccount] == starts[firstAccount + from.keys]) {
+            extendStretch(head, to);
+            return;
+        }
+        finishStretch(to);
+        for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
+            long account = Head.account(head, keyIndex);
+            if (starts[firstAccount + keyIndex] == starts[firstAccount + keyIndex + 1]) {
+                Memory.copy(from.list(account), to.lists + to.listBytes, Head.listBytes(account));
+                Head.moveList(account, to.listBytes);
+            } else {
+                merge(account, keyIndex, firstAccount + keyIndex, to);
+            }
+            if (!shareEqualList(head, keyIndex, to)) {
+                to.listBytes += Head.listBytes(account);
+            }
+        }
+    }
+
+    /**
+     * Takes the lists of a listener without recent plays as they are. Lists lie in their listeners' order, so neighbours'
+     * are copied together.
+     */
+    private void extendStretch(long head, Region to) {
+        for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
+            long account = Head.account(head, keyIndex);
+            long offset = Head.listOffset(account);
+            if (Head.listLength(account) == 0) {
+                Head.moveList(account, 0);
+                continue;
+            }
+            if (offset > stretchEnd) {
+                finishStretch(to);
+                stretchStart = offset;
+            }
+            // A list that two accounts share is in the stretch already.
+            stretchEnd = Math.max(stretchEnd, offset + Head.listBytes(account));
+            Head.moveList(account, to.listBytes + offset - stretchStart);
+        }
+    }
+
+    private void finishStretch(Region to) {
+        if (stretchEnd > stretchStart) {
+            Memory.copy(from.lists + stretchStart, to.lists + to.listBytes, stretchEnd - stretchStart);
+            to.listBytes += stretchEnd - stretchStart;
+            stretchStart = stretchEnd;
+        }
+    }
+
+    /** Points an account at an earlier one's list if that has the same bytes as its own, and says whether it did. */
+    private static boolean shareEqualList(long head, int keyIndex, Region to) {
+        long account = Head.account(head, keyIndex);
+        for (int earlier = 0; earlier < keyIndex; earlier++) {
+            long other = Head.account(head, earlier);
+            if (Head.listBytes(other) == Head.listBytes(account)
+                    && Memory.areEqual(to.list(other), to.list(account), Head.listBytes(account))) {
+                Head.moveList(account, Head.listOffset(other));
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void merge(long account, int keyIndex, int number, Region to) throws AuditException {
         Precision precision = precisions[keyIndex];
         NewPlays news = newPlays[keyIndex];
@@ -134,11 +199,15 @@ final class Repacker {
         news.load(plays, starts[number], starts[number + 1], compact ? precision.heavyBits() : Play.FINGERPRINT_BITS);
         int length = oldLength + news.count();
         if (compact) {
-            length = writer.merge(old, oldLength, news, list, Head.latestMinute(account));
+            length = writer.merge(old, oldLength, Head.reference(account), news, list, Head.latestMinute(account));
         } else {
             ExactList.merge(old, oldLength, news, history, list);
         }
-        Memory.putLong(list, news.charge(oldLength == 0 ? 0 : Memory.getLong(old)));
+        long audited = news.charge(oldLength == 0 ? 0 : Memory.getLong(old));
+        if (!CapAudit.isCoveredBy(audited, Head.capState(account))) {
+            throw new AuditException("the ledger's log charges a listener less than its events cost");
+        }
+        Memory.putLong(list, audited);
         if (!compact && precision.suitsCompactList(Head.capState(account), length)) {
             compact = true;
             length = writer.convert(list, length, precision.heavyBits(), Head.latestMinute(account));

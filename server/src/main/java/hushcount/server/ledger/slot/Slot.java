@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * image, repacked or divided.
  */
 public final class Slot implements AutoCloseable {
-    private static final int PAGE_BYTES = 4096;
-
-    /** So many effects' cache lines are fetched together. */
-    private static final int REPLAY_BLOCK = 128;
-
     final Precision[] precisions;
 
     private final Calibration calibration;
@@ -75,7 +70,7 @@ public final class Slot implements AutoCloseable {
 
     /** The memory that it takes. */
     public long bytes() {
-        return Memory.roundUp(region().usedBytes(), PAGE_BYTES);
+        return region().residentBytes();
     }
 
     public int listeners() {
@@ -104,58 +99,53 @@ public final class Slot implements AutoCloseable {
         ids++;
     }
 
+    /** The same for the first ids of an array, and faster, since their cache lines are fetched together. A few hundred are best. */
+    public void rememberIds(long[] listenerHashes, long[] newIds, int count) {
+        Lines lines = new Lines(count);
+        for (int at = 0; at < count; at++) {
+            lines.add(IdFilter.line(region(), IdFilter.hash(listenerHashes[at], newIds[at])));
+        }
+        lines.fetch();
+        for (int at = 0; at < count; at++) {
+            rememberId(listenerHashes[at], newIds[at]);
+        }
+    }
+
     /** Applies effects in their order, and skips those of listeners outside its range. */
     public void replay(Effects effects) {
         if (effects.size() != new EffectLayout(precisions.length).size()) {
             throw new IllegalArgumentException("effects of " + effects.size() + " bytes are not of this slot's day");
         }
-        for (int from = 0; from < effects.count(); from += REPLAY_BLOCK) {
-            int to = Math.min(effects.count(), from + REPLAY_BLOCK);
-            rememberIds(effects, from, to);
-            if (!onlyIds) {
-                applyAll(effects, from, to);
-            }
+        ids += new Replayer(this, effects).replay();
+    }
+
+    /**
+     * Applies all of one effect but its id. Judging and replaying both end here.
+     *
+     * @param found the listener's number, or {@link Listeners#ABSENT}
+     * @param plays by key index, as {@code capStates} is
+     */
+    void apply(int found, long hash, int tag, long[] plays, long[] capStates) {
+        Region open = region();
+        int listener = found == Listeners.ABSENT ? Listeners.add(open, hash, tag, plays) : found;
+        open.makeRoomForPlays(plays.length);
+        // The main key stands apart, since most days have no other, and setting up a loop costs as much as its body.
+        applyKey(open, listener, 0, plays[0], capStates[0]);
+        for (int rollup = 1; rollup < plays.length; rollup++) {
+            applyKey(open, listener, rollup, plays[rollup], capStates[rollup]);
         }
     }
 
-    private void rememberIds(Effects effects, int from, int to) {
-        for (int effect = from; effect < to; effect++) {
-            if (range.contains(effects.listenerHash(effect))) {
-                rememberId(effects.listenerHash(effect), effects.id(effect));
-            }
-        }
-    }
-
-    private void applyAll(Effects effects, int from, int to) {
-        for (int effect = from; effect < to; effect++) {
-            long hash = effects.listenerHash(effect);
-            if (range.contains(hash)) {
-                int tag = effects.listenerTag(effect);
-                int listener = admit(Listeners.find(region(), hash, tag), hash, tag);
-                for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
-                    apply(listener, keyIndex, effects.play(effect, keyIndex), effects.capState(effect, keyIndex));
-                }
-            }
-        }
-    }
-
-    /** Makes room for one effect of a listener, who is added if {@link Listeners#ABSENT}. Returns its number. */
-    int admit(int listener, long hash, int tag) {
-        int number = listener == Listeners.ABSENT ? Listeners.add(region(), hash, tag) : listener;
-        region().makeRoomForPlays(precisions.length);
-        return number;
-    }
-
-    /** Changes one account by its part of an effect. Judging and replaying both end here. */
-    void apply(int listener, int keyIndex, long play, long capState) {
-        long account = Head.account(region().head(listener), keyIndex);
+    private static void applyKey(Region open, int listener, int keyIndex, long play, long capState) {
+        long head = open.head(listener);
+        long account = Head.account(head, keyIndex);
         Head.setCapState(account, capState);
         if (Play.isCounted(play)) {
             if (Play.keyIndex(play) != keyIndex) {
                 throw new IllegalArgumentException("an effect has a play under another key's index");
             }
             Head.notePlay(account, Play.minute(play));
-            RecentPlays.append(region(), listener, play);
+            RecentPlays.append(open, listener, Head.fingerprinted(head, open.keys, keyIndex, play));
         }
     }
 

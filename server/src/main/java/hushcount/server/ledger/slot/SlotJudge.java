@@ -25,8 +25,10 @@ public final class SlotJudge {
     private final Prefetcher prefetcher;
     private final int effectBytes;
     private final PlayHistory history = new PlayHistory();
-    /** By key index, the event's {@link Play#onKey}. */
-    private final long[] onKeys;
+    /** By key index, the event's {@link Play} as its effect would hold it. */
+    private final long[] plays;
+
+    private final int[] priceSteps;
 
     private int countedKeys;
 
@@ -35,11 +37,28 @@ public final class SlotJudge {
         precisions = Precision.of(calibration.parameters());
         prefetcher = new Prefetcher(precisions);
         effectBytes = EffectLayout.of(calibration).size();
-        onKeys = new long[precisions.length];
+        plays = new long[precisions.length];
+        priceSteps = new int[precisions.length];
+    }
+
+    /**
+     * Sets the price of the next events' keys with this index, as a step of {@link hushcount.privacy.Charges}' ladder. It
+     * starts at 0, which is a price of 1. Any other needs exact charges, and must be the same for a key all day.
+     */
+    public void setPriceStep(int keyIndex, int step) {
+        priceSteps[keyIndex] = step;
     }
 
     /** Gives {@link Slot#mayHaveId} for each event of a block, and false for one without a slot. */
     public static void screen(@Nullable Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
+        Lines lines = new Lines(events.size());
+        for (int event = 0; event < events.size(); event++) {
+            Slot slot = slotOfEvent[event];
+            if (slot != null) {
+                lines.add(IdFilter.line(slot.region(), IdFilter.hash(events.listenerHashes[event], events.fingerprints[event])));
+            }
+        }
+        lines.fetch();
         for (int event = 0; event < events.size(); event++) {
             Slot slot = slotOfEvent[event];
             mayHaveId[event] = slot != null && slot.mayHaveId(events.listenerHashes[event], events.fingerprints[event]);
@@ -49,7 +68,7 @@ public final class SlotJudge {
     /**
      * Fetches the memory that a block's events will need, all at once. {@link #judge} is right without it, but slower.
      *
-     * @param keyHashes by key index, and then by event
+     * @param keyHashes from a {@link KeyHasher}: by key index, and then by event
      */
     public void prepare(@Nullable Slot[] slotOfEvent, EventColumns events, long[][] keyHashes) {
         prefetcher.fetch(slotOfEvent, events, keyHashes);
@@ -84,17 +103,24 @@ public final class SlotJudge {
                 || !slot.range().contains(hash)) {
             throw new IllegalArgumentException("the slot does not hold this event's listener and day");
         }
-        slot.makeSearchable();
         Region region = slot.region();
-        int listener = Listeners.find(region, hash, tag);
-        for (int keyIndex = 0; keyIndex < onKeys.length; keyIndex++) {
-            onKeys[keyIndex] = Play.onKey(hash, keyIndex, keyHashes[keyIndex][event]);
+        int listener = Listeners.find(region, hash, tag, prefetcher.guesses[event]);
+        if (listener != Listeners.ABSENT) {
+            slot.makeSearchable();
+        }
+        for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
+            plays[keyIndex] = Play.of(keyHashes[keyIndex][event], keyIndex, minuteOfDay, priceSteps[keyIndex]);
             admission.capStates[keyIndex] =
                     listener == Listeners.ABSENT ? 0 : Head.capState(Head.account(region.head(listener), keyIndex));
         }
         countedKeys = 0;
+        readHistory(region, listener, 0);
+        if (hasRoom && countIfPlainFirstPlay(minuteOfDay, id, hash)) {
+            record(slot, listener, hash, tag, id, effects);
+            return Verdict.COUNTED;
+        }
         admission.preferred = preferred;
-        readPlays(region, listener, 0);
+        admission.setPlays(0, history, minuteOfDay, priceSteps[0]);
         CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
         if (fit != CapRule.Fit.FITS && (wasTallied || !admission.samplesRefusal(id))) {
             return verdictFor(fit);
@@ -103,14 +129,15 @@ public final class SlotJudge {
             return Verdict.RETRY;
         }
         if (fit == CapRule.Fit.FITS) {
-            for (int rollup = 1; rollup < onKeys.length; rollup++) {
-                readPlays(region, listener, rollup);
+            for (int rollup = 1; rollup < plays.length; rollup++) {
+                readHistory(region, listener, rollup);
+                admission.setPlays(rollup, history, minuteOfDay, priceSteps[rollup]);
             }
             countedKeys = admission.count(minuteOfDay, id, hash, sink);
         } else {
             admission.sampleRefusal(minuteOfDay, id, sink);
         }
-        record(slot, listener, hash, tag, id, minuteOfDay, effects);
+        record(slot, listener, hash, tag, id, effects);
         return verdictFor(fit);
     }
 
@@ -119,48 +146,54 @@ public final class SlotJudge {
         return countedKeys;
     }
 
-    /** Tells the admission of the listener's earlier plays of one of the event's keys. */
-    private void readPlays(Region region, int listener, int keyIndex) {
-        history.clear();
-        if (listener != Listeners.ABSENT) {
-            Precision precision = precisions[keyIndex];
-            long account = Head.account(region.head(listener), keyIndex);
-            boolean heavy = precision.isHeavy(Head.capState(account));
-            int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
-            if (Head.hasCompactList(account)) {
-                CompactList.collect(
-                        region.list(account),
-                        Head.listLength(account),
-                        onKeys[keyIndex],
-                        precision.heavyBits(),
-                        history);
-            } else {
-                ExactList.collect(region.list(account), Head.listLength(account), onKeys[keyIndex], bits, history);
-            }
-            RecentPlays.collect(region, listener, onKeys[keyIndex], precision, bits, history);
-            if (heavy) {
-                history.coarsen(Head.latestMinute(account));
-            }
+    private boolean countIfPlainFirstPlay(int minute, long id, long hash) {
+        long charged = history.plays() == 0 && priceSteps[0] == 0
+                ? admission.countFirstPlay(admission.capStates[0], minute, id, hash)
+                : 0;
+        if (charged != 0) {
+            admission.capStates[0] = charged;
+            countedKeys = 1;
         }
-        admission.setPlays(keyIndex, history.plays(), history.latestMinute());
+        return charged != 0;
     }
 
-    private void record(Slot slot, int found, long hash, int tag, long id, int minute, ByteWriter effects) {
+    /** Fills the history with the listener's earlier plays of one of the event's keys, at the listener's precision. */
+    private void readHistory(Region region, int listener, int keyIndex) {
+        history.clear();
+        if (listener == Listeners.ABSENT) {
+            return;
+        }
+        Precision precision = precisions[keyIndex];
+        long account = Head.account(region.head(listener), keyIndex);
+        long play = Head.fingerprinted(region.head(listener), plays.length, keyIndex, plays[keyIndex]);
+        boolean heavy = precision.isHeavy(Head.capState(account));
+        int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
+        long list = region.list(account);
+        if (Head.hasCompactList(account)) {
+            CompactList.collect(list, Head.listLength(account), Head.reference(account), play, precision.heavyBits(), history);
+        } else {
+            ExactList.collect(list, Head.listLength(account), play, bits, history);
+        }
+        RecentPlays.collect(region, listener, play, precision, bits, history);
+        if (heavy) {
+            history.coarsen(Head.latestMinute(account));
+        }
+    }
+
+    private void record(Slot slot, int listener, long hash, int tag, long id, ByteWriter effects) {
         int at = effects.reserve(effectBytes);
         byte[] bytes = effects.array();
         LittleEndian.putLong(bytes, at, hash);
         LittleEndian.putLong(bytes, at + Effects.ID, id);
         LittleEndian.putInt(bytes, at + Effects.TAG, tag);
-        slot.rememberId(hash, id);
-        int listener = slot.admit(found, hash, tag);
-        for (int keyIndex = 0; keyIndex < onKeys.length; keyIndex++) {
-            long play = Play.of(onKeys[keyIndex], minute, 0) | ((countedKeys >>> keyIndex & 1) == 0 ? Play.REFUSED : 0);
+        for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
+            plays[keyIndex] |= (countedKeys >>> keyIndex & 1) == 0 ? Play.REFUSED : 0;
             int keyAt = at + Effects.KEYS + Effects.KEY_BYTES * keyIndex;
-            LittleEndian.putLong(bytes, keyAt, play);
+            LittleEndian.putLong(bytes, keyAt, plays[keyIndex]);
             LittleEndian.putLong(bytes, keyAt + Effects.CAP_STATE_IN_KEY, admission.capStates[keyIndex]);
-            slot.apply(listener, keyIndex, play, admission.capStates[keyIndex]);
         }
-        slot.makeSearchable();
+        slot.rememberId(hash, id);
+        slot.apply(listener, hash, tag, plays, admission.capStates);
     }
 
     private static Verdict verdictFor(CapRule.Fit fit) {

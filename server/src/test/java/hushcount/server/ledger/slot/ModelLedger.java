@@ -26,6 +26,7 @@ final class ModelLedger {
     private final Admission admission;
     private final Precision[] precisions;
     private final Map<Listener, Map<Integer, Account>> accounts = new HashMap<>();
+    private final Map<Listener, TestEvent> firstEvents = new HashMap<>();
 
     ModelLedger(Calibration calibration) {
         admission = new Admission(calibration);
@@ -36,8 +37,7 @@ final class ModelLedger {
         admission.preferred = event.preferred();
         for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
             admission.capStates[keyIndex] = account(event, keyIndex).capState;
-            PlayHistory history = history(event, keyIndex);
-            admission.setPlays(keyIndex, history.plays(), history.latestMinute());
+            admission.setPlays(keyIndex, history(event, keyIndex), event.minute(), event.priceStep(keyIndex));
         }
         List<String> reserved = new ArrayList<>();
         CapRule.Fit fit = admission.fit(event.minute(), event.ownMinute(), event.id());
@@ -55,6 +55,9 @@ final class ModelLedger {
                 namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
                 account.latestMinute = Math.max(account.latestMinute, event.minute());
             }
+        }
+        if (fits || sampled) {
+            firstEvents.putIfAbsent(listenerOf(event), event);
         }
         Verdict verdict = fits ? Verdict.COUNTED : Verdict.valueOf("CAPPED_" + fit.name());
         return new Outcome(verdict, countedKeys, reserved, fits || sampled);
@@ -88,14 +91,17 @@ final class ModelLedger {
         return account(event, keyIndex).plays.computeIfAbsent(prefix, _ -> new ArrayList<>());
     }
 
-    private static long fingerprint(TestEvent event, int keyIndex) {
-        long onKey =
-                Play.onKey(event.listenerHash(), keyIndex, event.keyHashes().get(keyIndex));
-        return Play.fingerprint(onKey, Play.FINGERPRINT_BITS);
+    private long fingerprint(TestEvent event, int keyIndex) {
+        long origin = precisions.length == 1 ? 0 : firstEvents.getOrDefault(listenerOf(event), event).keyHashes().get(keyIndex);
+        return Streams.fingerprint(event.listenerHash(), event.keyHashes().get(keyIndex), origin, Play.FINGERPRINT_BITS);
+    }
+
+    private static Listener listenerOf(TestEvent event) {
+        return new Listener(event.listenerHash(), event.listenerTag());
     }
 
     private Account account(TestEvent event, int keyIndex) {
-        return accounts.computeIfAbsent(new Listener(event.listenerHash(), event.listenerTag()), _ -> new HashMap<>())
+        return accounts.computeIfAbsent(listenerOf(event), _ -> new HashMap<>())
                 .computeIfAbsent(keyIndex, _ -> new Account());
     }
 }

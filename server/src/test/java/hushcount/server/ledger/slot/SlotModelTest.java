@@ -46,6 +46,9 @@ class SlotModelTest {
                 Named.of("heavy, spaced, with a cap by the hour", day(new Caps(4_000, 8, 200, Repeats.SPACED))),
                 Named.of("heavy, n², many on a key", day(new Caps(16_000, 100, 0))),
                 Named.of("heavy, one on a key", day(new Caps(3_000, 1, 0))),
+                Named.of(
+                        "exact charges and prices",
+                        day(new Caps(16_000, 100, 0, Repeats.EXACT, paced), new KeySpec(List.of("track"), 0.2))),
                 Named.of("the largest caps", day(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0))),
                 Named.of(
                         "rollups with their own caps",
@@ -198,12 +201,15 @@ class SlotModelTest {
             for (Map<Long, List<Integer>> keys : minutesByListenerAndKey.values()) {
                 assertThat(keys.values().stream().mapToInt(List::size).max().orElseThrow())
                         .isLessThanOrEqualTo(caps.perKey());
-                assertThat(keys.values().stream()
-                                .mapToDouble(minutes -> squaredNorm(calibration.levelShares(), minutes))
+                assertThat(keys.entrySet().stream().mapToDouble(key -> priceOf(caps, key.getKey()) * squaredNorm(calibration.levelShares(), key.getValue()))
                                 .sum())
                         .isLessThanOrEqualTo(caps.points() + 1e-6);
             }
         }
+    }
+
+    private static double priceOf(Caps caps, long keyHash) {
+        return caps.repeats() == Repeats.EXACT ? Math.pow(2, TestEvent.priceStepOf(keyHash) / 4.0) : 1;
     }
 
     private static double squaredNorm(List<Double> shares, List<Integer> minutes) {

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
 import hushcount.privacy.Tree;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,8 +50,10 @@ final class Streams {
                 case 1 -> Math.min(Tree.MINUTES - 1, now + random.nextInt(70));
                 default -> now;
             };
+            // The first rollup's list equals the main key's, until the listener travels or one of the two refuses an event.
+            long region = listener % 3 == 1 && random.nextInt(500) == 0 ? 1L << 30 : 1L << 31;
             List<Long> keys = LongStream.range(0, parameters.keys().size())
-                    .mapToObj(keyIndex -> track / (1 + 3 * keyIndex * keyIndex))
+                    .mapToObj(keyIndex -> keyIndex == 1 ? track + region : track / (1 + keyIndex * keyIndex))
                     .toList();
             day.add(new TestEvent(
                     hashOf(listener),
@@ -59,21 +62,27 @@ final class Streams {
                     keys,
                     Math.max(now, ownMinute),
                     ownMinute,
-                    parameters.caps().prefersKnownKeys() && track < 100));
+                    parameters.caps().prefersKnownKeys() && track < 100,
+                    parameters.caps().repeats() == Repeats.EXACT));
         }
         return day;
     }
 
-    /** Hashes of main keys whose fingerprints agree in their first bits, for this listener. */
+    /** Hashes of main keys whose fingerprints agree in their first bits, for this listener on a day without rollups. */
     static List<Long> collidingKeys(long listenerHash, int bits, int count) {
-        long wanted = Play.fingerprint(Play.onKey(listenerHash, 0, 0), bits);
+        long wanted = fingerprint(listenerHash, 0, 0, bits);
         List<Long> keys = new ArrayList<>();
         for (long key = 0; keys.size() < count; key++) {
-            if (Play.fingerprint(Play.onKey(listenerHash, 0, key), bits) == wanted) {
+            if (fingerprint(listenerHash, key, 0, bits) == wanted) {
                 keys.add(key);
             }
         }
         return keys;
+    }
+
+    static long fingerprint(long listenerHash, long keyHash, long originHash, int bits) {
+        return Play.fingerprint(
+                Play.fingerprinted(Play.of(keyHash, 0, 0, 0), listenerHash, Play.of(originHash, 0, 0, 0)), bits);
     }
 
     private static TestEvent resent(TestEvent event, int now) {
@@ -84,7 +93,8 @@ final class Streams {
                 event.keyHashes(),
                 Math.max(now, event.ownMinute()),
                 event.ownMinute(),
-                event.preferred());
+                event.preferred(),
+                event.priced());
     }
 
     private static long hashOf(int listener) {

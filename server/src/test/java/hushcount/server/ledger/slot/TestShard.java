@@ -45,6 +45,9 @@ final class TestShard implements AutoCloseable {
             TestEvent event = block.get(at);
             List<String> reserved = new ArrayList<>();
             int logged = log.size();
+            for (int keyIndex = 0; keyIndex < keys; keyIndex++) {
+                judge.setPriceStep(keyIndex, event.priceStep(keyIndex));
+            }
             Verdict verdict = judge.judge(
                     slotOfEvent[at],
                     columns,

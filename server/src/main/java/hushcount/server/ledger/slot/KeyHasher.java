@@ -1,0 +1,64 @@
+package hushcount.server.ledger.slot;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.wire.LittleEndian;
+import java.util.List;
+
+/**
+ * Makes the key hashes that {@link SlotJudge} and {@link EffectLayout#isOfKey} take. Immutable.
+ *
+ * <p>Any evenly spread hash gives right verdicts. This one also lets rollups share memory. It is the sum of one hash for
+ * each field, and a slot takes fingerprints from the difference to the listener's first key. So a field that never changes
+ * for a listener drops out. One who stays in one region, for example, has the same fingerprints under {@code track} as
+ * under {@code track, region}, and the slot stores the two equal lists once.
+ *
+ * <p>It need not be cryptographic, since a collision can only raise its own listener's charges.
+ */
+public final class KeyHasher {
+    /** By key index, and then by field. A field has the same seed in every key. */
+    private final long[][] seeds;
+
+    /** All copies of a shard must use the same salt all day. */
+    public KeyHasher(Parameters day, long salt) {
+        List<String> fields = day.fields();
+        seeds = day.keys().stream()
+                .map(key -> key.fields().stream()
+                        .mapToLong(field -> Hashing.mix(salt, fields.indexOf(field)))
+                        .toArray())
+                .toArray(long[][]::new);
+    }
+
+    /**
+     * The hash of a valid key in {@link KeyCodec}'s encoding.
+     *
+     * @param wholeHash any keyed hash of the whole key, which serves as it is on a day without rollups
+     */
+    public long hash(byte[] key, int offset, long wholeHash) {
+        if (seeds.length == 1) {
+            return wholeHash;
+        }
+        long sum = 0;
+        int from = offset + 1;
+        for (long seed : seeds[KeyCodec.keyIndex(key, offset)]) {
+            int to = KeyCodec.fieldOffset(key, from - 1, 1);
+            sum += hashField(seed, key, from, to);
+            from = to;
+        }
+        return sum;
+    }
+
+    /** The bytes begin with the value's length. */
+    private static long hashField(long seed, byte[] key, int from, int to) {
+        long hash = seed;
+        int at = from;
+        for (; at + Long.BYTES <= to; at += Long.BYTES) {
+            hash = Hashing.mix(hash, LittleEndian.getLong(key, at));
+        }
+        long rest = 0;
+        for (; at < to; at++) {
+            rest = rest << Byte.SIZE | Byte.toUnsignedLong(key[at]);
+        }
+        return Hashing.mix(hash, rest);
+    }
+}
