@@ -13,6 +13,7 @@ import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
+import hushcount.bench.slots.SlotsBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
             SimulateBenchmark.class,
+            SlotsBenchmark.class,
             TallyCheck.class,
         })
 public final class Bench {
