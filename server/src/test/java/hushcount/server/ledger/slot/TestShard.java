@@ -25,6 +25,7 @@ final class TestShard implements AutoCloseable {
     private final EventColumns columns = new EventColumns(SlotJudge.CAPACITY);
     private final long[][] keyHashes = new long[Parameters.MAX_KEYS][SlotJudge.CAPACITY];
     private final Slot[] slotOfEvent = new Slot[SlotJudge.CAPACITY];
+    private int blocks;
 
     TestShard(Calibration calibration) {
         this.calibration = calibration;
@@ -39,7 +40,10 @@ final class TestShard implements AutoCloseable {
 
     List<Outcome> judge(List<TestEvent> block, Predicate<TestEvent> wasTallied, boolean hasRoom) {
         load(block);
-        judge.prepare(slotOfEvent, columns, keyHashes);
+        // The judge must be right without this too, when its guesses are those of an earlier block.
+        if (blocks++ % 3 != 2) {
+            judge.prepare(slotOfEvent, columns, keyHashes);
+        }
         List<Outcome> outcomes = new ArrayList<>();
         for (int at = 0; at < block.size(); at++) {
             TestEvent event = block.get(at);
