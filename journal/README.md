@@ -24,6 +24,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [listener-table.md](listener-table.md) | The first off-heap layout of listeners' ids and caps, and snapshots that do not stall |
 | | [bounded-state.md](bounded-state.md) | Flat slots, ids that expire, and a filter against count-min for plays by key |
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
+| | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
+| | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
 | | [restart-gate.md](restart-gate.md) | Keeping Raft safe when a disk forgets |
 | | [dead-member.md](dead-member.md) | Restarting beside a dead node, without trusting a disk |
