@@ -33,7 +33,8 @@ public final class CapRule {
     private static final int MINUTE_BITS = 11;
     private static final int MINUTE_MASK = (1 << MINUTE_BITS) - 1;
 
-    // With exact charges, the count lies below two fields that hold for one event: the thousandths by which its overlaps
+    // With exact charges, the count lies below two fields that hold for one event: the thousandths by which its
+    // overlaps
     // with the earlier plays fall short of 1 each, and the step of the key's price. A bare count is thus charged n².
     private static final int DISCOUNT_SHIFT = 7;
     private static final int PRICE_SHIFT = 24;

@@ -39,8 +39,8 @@ public record RollupCaps(
     /** A rollup needs no cap by the hour: the main key's has been applied to its events. */
     Caps beside(Caps main) {
         int mostOnKey = requireNonNullElse(perKey, main.perKey());
-        Repeats rule =
-                requireNonNullElse(repeats, mostOnKey > Caps.maxPerKey(main.repeats()) ? Repeats.SQUARED : main.repeats());
+        Repeats rule = requireNonNullElse(
+                repeats, mostOnKey > Caps.maxPerKey(main.repeats()) ? Repeats.SQUARED : main.repeats());
         Require.that(
                 rule != Repeats.SPACED || mostOnKey <= Caps.MAX_PER_KEY_SPACED,
                 "a rollup with spaced repeats needs a rollups.per_key of at most " + Caps.MAX_PER_KEY_SPACED);

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Charges against the norm that the tree's definition gives. */
 class ChargesTest {
-    private static final List<Double> SHARES = Calibration.of(Parameters.DEFAULT).levelShares();
+    private static final List<Double> SHARES =
+            Calibration.of(Parameters.DEFAULT).levelShares();
 
     private final SplittableRandom random = new SplittableRandom(1);
 

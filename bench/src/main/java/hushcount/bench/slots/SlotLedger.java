@@ -106,7 +106,8 @@ final class SlotLedger implements AutoCloseable {
             slotOfEvent[block][event] = open[slotOf(events.listenerHashes[event])];
             for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
                 keyHashes[block][keyIndex][event] = GeneratedDay.hash(
-                        generated[first + events.indexes[event]], keys.get(keyIndex).fields());
+                        generated[first + events.indexes[event]],
+                        keys.get(keyIndex).fields());
             }
         }
     }

@@ -68,7 +68,9 @@ public final class SlotsBenchmark implements Callable<Integer> {
     @Option(names = "--kinds", split = ",", description = "The kinds of listener and caps.")
     private List<String> kinds = KINDS.keySet().stream().sorted().toList();
 
-    @Option(names = "--tail", description = "A checkpoint is due once a slot's new effects have this share of its bytes.")
+    @Option(
+            names = "--tail",
+            description = "A checkpoint is due once a slot's new effects have this share of its bytes.")
     private double tailShare = 0.5;
 
     @Option(
@@ -155,7 +157,9 @@ public final class SlotsBenchmark implements Callable<Integer> {
                 .put("read_ns", read / events)
                 .put("replay_ns", ledger.replaying.nanos / events)
                 .put("repack_ns", ledger.repacking.nanos / events)
-                .put("three_copies_ns", (ledger.screening.nanos + ledger.judging.nanos + read + 3 * checkpoint) / events)
+                .put(
+                        "three_copies_ns",
+                        (ledger.screening.nanos + ledger.judging.nanos + read + 3 * checkpoint) / events)
                 .put("slowest_batch_ms", ledger.judging.longestNanos / 1e6)
                 .put("suspect_share", ledger.suspects / events)
                 .put("most_bytes_each", mostBytes[0] / day.listeners)

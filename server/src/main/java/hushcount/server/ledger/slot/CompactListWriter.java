@@ -156,7 +156,9 @@ final class CompactListWriter {
         Memory.putChar(out, 0);
         Memory.putInt(list + CompactList.bytes(length) - Integer.BYTES, 0);
         for (int block = 0, fingerprint = 0; block < CompactList.blocks(length); block++) {
-            for (int place = Math.max(0, block - 1) * BLOCK_WORDS; place < block * BLOCK_WORDS; place += WORDS_IN_LONG) {
+            for (int place = Math.max(0, block - 1) * BLOCK_WORDS;
+                    place < block * BLOCK_WORDS;
+                    place += WORDS_IN_LONG) {
                 fingerprint += CompactList.sumOfGaps(CompactList.word(list, place));
             }
             Memory.putInt(CompactList.blockStart(list, length, block), fingerprint);

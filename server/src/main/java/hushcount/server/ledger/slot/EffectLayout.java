@@ -28,6 +28,7 @@ public record EffectLayout(int keys) {
 
     /** Whether the effect is on the key for which the {@link KeyHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
-        return Play.areOnOneKey(effects.play(effect, keyIndex), Play.of(keyHash, keyIndex, 0, 0), Play.FINGERPRINT_BITS);
+        return Play.areOnOneKey(
+                effects.play(effect, keyIndex), Play.of(keyHash, keyIndex, 0, 0), Play.FINGERPRINT_BITS);
     }
 }

@@ -29,7 +29,10 @@ final class Play {
 
     /** In an effect's form. */
     static long of(long keyHash, int keyIndex, int minute, int priceStep) {
-        return keyHash << FINGERPRINT_SHIFT | (long) keyIndex << KEY_INDEX_SHIFT | (long) priceStep << PRICE_SHIFT | minute;
+        return keyHash << FINGERPRINT_SHIFT
+                | (long) keyIndex << KEY_INDEX_SHIFT
+                | (long) priceStep << PRICE_SHIFT
+                | minute;
     }
 
     /**

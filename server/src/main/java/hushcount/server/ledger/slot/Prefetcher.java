@@ -77,7 +77,11 @@ final class Prefetcher {
     private void hashKeys(int keyIndex, long[] keyHashes) {
         for (int at = 0; at < count; at++) {
             int event = places[at];
-            plays[at] = Head.fingerprinted(regions[at].head(guesses[event]), precisions.length, keyIndex, Play.of(keyHashes[event], keyIndex, 0, 0));
+            plays[at] = Head.fingerprinted(
+                    regions[at].head(guesses[event]),
+                    precisions.length,
+                    keyIndex,
+                    Play.of(keyHashes[event], keyIndex, 0, 0));
             hashes[at] = RecentPlays.indexHash(guesses[event], plays[at], precisions[keyIndex]);
         }
     }

@@ -75,7 +75,8 @@ final class Repacker {
         Region to = Region.empty(from.keys, filterLines, mostListBytes + listenerBytes);
         try {
             to.expectUseUpTo(to.lists + from.listBytes * kept.length / Math.max(1, from.listeners) + listenerBytes);
-            // The heads will follow the lists, whose size is not known yet. They wait behind the most that those can take.
+            // The heads will follow the lists, whose size is not known yet. They wait behind the most that those can
+            // take.
             long waitingHeads = to.lists + mostListBytes;
             copyHeads(waitingHeads);
             for (int listener = 0; listener < kept.length; listener++) {
@@ -119,7 +120,10 @@ final class Repacker {
             while (end < kept.length && kept[end] == kept[end - 1] + 1) {
                 end++;
             }
-            Memory.copy(from.head(kept[first]), address + (long) from.headBytes * first, (long) from.headBytes * (end - first));
+            Memory.copy(
+                    from.head(kept[first]),
+                    address + (long) from.headBytes * first,
+                    (long) from.headBytes * (end - first));
         }
     }
 

@@ -55,7 +55,8 @@ public final class SlotJudge {
         for (int event = 0; event < events.size(); event++) {
             Slot slot = slotOfEvent[event];
             if (slot != null) {
-                lines.add(IdFilter.line(slot.region(), IdFilter.hash(events.listenerHashes[event], events.fingerprints[event])));
+                lines.add(IdFilter.line(
+                        slot.region(), IdFilter.hash(events.listenerHashes[event], events.fingerprints[event])));
             }
         }
         lines.fetch();
@@ -170,7 +171,8 @@ public final class SlotJudge {
         int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
         long list = region.list(account);
         if (Head.hasCompactList(account)) {
-            CompactList.collect(list, Head.listLength(account), Head.reference(account), play, precision.heavyBits(), history);
+            CompactList.collect(
+                    list, Head.listLength(account), Head.reference(account), play, precision.heavyBits(), history);
         } else {
             ExactList.collect(list, Head.listLength(account), play, bits, history);
         }

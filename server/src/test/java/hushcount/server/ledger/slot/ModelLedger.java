@@ -92,8 +92,11 @@ final class ModelLedger {
     }
 
     private long fingerprint(TestEvent event, int keyIndex) {
-        long origin = precisions.length == 1 ? 0 : firstEvents.getOrDefault(listenerOf(event), event).keyHashes().get(keyIndex);
-        return Streams.fingerprint(event.listenerHash(), event.keyHashes().get(keyIndex), origin, Play.FINGERPRINT_BITS);
+        long origin = precisions.length == 1
+                ? 0
+                : firstEvents.getOrDefault(listenerOf(event), event).keyHashes().get(keyIndex);
+        return Streams.fingerprint(
+                event.listenerHash(), event.keyHashes().get(keyIndex), origin, Play.FINGERPRINT_BITS);
     }
 
     private static Listener listenerOf(TestEvent event) {

@@ -36,7 +36,11 @@ class SlotAuditTest {
                 .toArray();
 
         expectCaught(
-                day(new Caps(points, 4, 0)), day(new Caps(points + 1, 4, 0)), points + 1, at -> play(at, keys[at]), OVER);
+                day(new Caps(points, 4, 0)),
+                day(new Caps(points + 1, 4, 0)),
+                points + 1,
+                at -> play(at, keys[at]),
+                OVER);
     }
 
     @ParameterizedTest
@@ -57,8 +61,8 @@ class SlotAuditTest {
 
     @Test
     void oneEventPastARollupsOwnPoints() throws IOException {
-        IntFunction<Calibration> withRollup = points ->
-                day(new Caps(100, 4, 0), new KeySpec(List.of("track"), 0.2, new RollupCaps(points, 4, null)));
+        IntFunction<Calibration> withRollup =
+                points -> day(new Caps(100, 4, 0), new KeySpec(List.of("track"), 0.2, new RollupCaps(points, 4, null)));
 
         expectCaught(withRollup.apply(20), withRollup.apply(21), 21, at -> play(at, at), OVER);
     }

@@ -201,7 +201,9 @@ class SlotModelTest {
             for (Map<Long, List<Integer>> keys : minutesByListenerAndKey.values()) {
                 assertThat(keys.values().stream().mapToInt(List::size).max().orElseThrow())
                         .isLessThanOrEqualTo(caps.perKey());
-                assertThat(keys.entrySet().stream().mapToDouble(key -> priceOf(caps, key.getKey()) * squaredNorm(calibration.levelShares(), key.getValue()))
+                assertThat(keys.entrySet().stream()
+                                .mapToDouble(key -> priceOf(caps, key.getKey())
+                                        * squaredNorm(calibration.levelShares(), key.getValue()))
                                 .sum())
                         .isLessThanOrEqualTo(caps.points() + 1e-6);
             }

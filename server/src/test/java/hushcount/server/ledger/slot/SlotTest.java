@@ -40,7 +40,10 @@ class SlotTest {
             byte[] before = image(shard);
 
             List<Outcome> outcomes = shard.judge(
-                    List.of(TestEvent.of(LISTENER, -3, 1, 0), TestEvent.of(LISTENER, -4, 2, 0), TestEvent.of(8, -5, 1, 0)),
+                    List.of(
+                            TestEvent.of(LISTENER, -3, 1, 0),
+                            TestEvent.of(LISTENER, -4, 2, 0),
+                            TestEvent.of(8, -5, 1, 0)),
                     _ -> false,
                     false);
 
@@ -96,7 +99,8 @@ class SlotTest {
             shard.repack(0, 1);
             assertThat(image(shard).length - empty).isLessThan(3 * 2_000);
 
-            assertThat(Stream.of("SE", "DK", "FI", "IS", "SE").map(region -> playIn(shard, day, "a track's id, 0", region)))
+            assertThat(Stream.of("SE", "DK", "FI", "IS", "SE")
+                            .map(region -> playIn(shard, day, "a track's id, 0", region)))
                     .containsExactly(0b11, 0b11, 0b11, 0b01, 0b01);
             shard.repack(0, 1);
             assertThat(image(shard).length - empty).isGreaterThan(4 * 2_000);
@@ -199,7 +203,10 @@ class SlotTest {
     }
 
     private static void read(Calibration calibration, byte[] image, int length) throws IOException {
-        Slot.read(calibration, length, to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)))
+        Slot.read(
+                        calibration,
+                        length,
+                        to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)))
                 .close();
     }
 }

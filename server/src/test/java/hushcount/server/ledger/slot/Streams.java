@@ -50,7 +50,8 @@ final class Streams {
                 case 1 -> Math.min(Tree.MINUTES - 1, now + random.nextInt(70));
                 default -> now;
             };
-            // The first rollup's list equals the main key's, until the listener travels or one of the two refuses an event.
+            // The first rollup's list equals the main key's, until the listener travels or one of the two refuses an
+            // event.
             long region = listener % 3 == 1 && random.nextInt(500) == 0 ? 1L << 30 : 1L << 31;
             List<Long> keys = LongStream.range(0, parameters.keys().size())
                     .mapToObj(keyIndex -> keyIndex == 1 ? track + region : track / (1 + keyIndex * keyIndex))
