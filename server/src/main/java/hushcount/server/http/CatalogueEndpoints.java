@@ -6,7 +6,7 @@ import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueWriter;
-import hushcount.server.read.Catalogues;
+import hushcount.server.read.Access;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
@@ -22,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, describes and removes the catalogue. */
-record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueStore store) {
+record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
 
     List<Route> routes() {
@@ -33,16 +33,20 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
     }
 
     private void describe(Exchange exchange) {
-        exchange.reply().json(description());
+        exchange.reply().json(description(exchange));
     }
 
-    private Map<String, @Nullable Object> description() {
-        Catalogue catalogue = catalogues.current();
+    private Map<String, @Nullable Object> description(Exchange exchange) {
+        Catalogue catalogue = access.catalogue(exchange.token());
         StoredCatalogue stored = releases.view().schedule().catalogue();
         Map<String, @Nullable Object> answer = new LinkedHashMap<>();
         answer.put("field", catalogue.rows() == 0 ? null : catalogue.field());
         answer.put("columns", catalogue.columns());
-        answer.put("rows", catalogue.rows());
+        Map<String, List<String>> where = exchange.token().grant().where();
+        answer.put("rows", where.isEmpty() ? catalogue.rows() : null);
+        if (!where.isEmpty()) {
+            answer.put("where", where);
+        }
         answer.put("stored", stored != null && stored.file().equals(catalogue.id()) ? stored.stored() : null);
         return answer;
     }
@@ -81,7 +85,7 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
                 throw new InterruptedIOException();
             }
         });
-        Map<String, @Nullable Object> answer = description();
+        Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
     }

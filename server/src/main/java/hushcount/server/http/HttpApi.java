@@ -8,8 +8,8 @@ import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.read.Access;
 import hushcount.server.read.CapFit;
-import hushcount.server.read.Catalogues;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -72,22 +72,28 @@ public final class HttpApi implements AutoCloseable {
             PrometheusRegistry registry)
             throws IOException {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
-        Catalogues catalogues = new Catalogues(releases, catalogue);
+        Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
-                        new ReadEndpoints(views, releases, counters, catalogues).routes(),
-                        new ReleaseStream(views, releases, counters, catalogues).routes(),
+                        new ReadEndpoints(
+                                        views,
+                                        releases,
+                                        access,
+                                        config.genesis().ceiling())
+                                .routes(),
+                        new ReleaseStream(views, releases, access).routes(),
                         new OperatorEndpoints(
                                         releases,
                                         controller,
                                         new CapFit(Environment.SYSTEM, counters),
+                                        config.genesis().ceiling(),
                                         ingest,
                                         awaitTime,
                                         views,
                                         health,
                                         registry)
                                 .routes(),
-                        new CatalogueEndpoints(releases, catalogues, catalogue).routes(),
+                        new CatalogueEndpoints(releases, access, catalogue).routes(),
                         new BackupEndpoints(backups).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)
