@@ -88,7 +88,7 @@ A longer tail saves checkpoints and costs memory (`--tail`, one run of 20 millio
 
 Four lists a listener missed the budget by 40%. By arithmetic on the words, shorter fingerprints and bit-level codes would have left 14 to 16 KB, with a slower merge.
 
-But a listener seldom changes region, so the list for `track,region` is the list for `track` under other fingerprints. `KeyHasher` makes a key's hash the sum of its fields' hashes, and a slot subtracts the
+But a listener seldom changes region, so the list for `track,region` is the list for `track` under other fingerprints. `FieldHasher` makes a key's hash the sum of its fields' hashes, and a slot subtracts the
 hash of the listener's first key. A field that has not changed then drops out, and both lists have the same bytes. Repacking compares them and keeps one. No verdict depends on it, and no field is special.
 The generator's listeners never travel. One who does, or whose rollup refuses what the main key counts, pays for two lists for the rest of the day.
 

@@ -3,9 +3,11 @@ package hushcount.server.ledger.protocol;
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.server.ledger.slot.SlotJudge;
 import hushcount.server.ledger.state.BlockKeys;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives a batch's events their verdicts, one by one, and writes their effects and rows into the epoch's draft. */
 final class BatchJudge {
     /** A day that events can count in. */
-    private record Book(DayRules rules, CompiledDayRules keys, SlotJudge judge, int effectSize) {}
+    private record Book(DayRules rules, CompiledDayRules keys, FieldHasher fields, SlotJudge judge, int effectSize) {}
 
     /** A day whose ids are remembered, and the slot that each event of the block has in it. */
     private static final class Kept {
@@ -41,7 +43,9 @@ final class BatchJudge {
 
     private final Host host;
     private final EventColumns events = new EventColumns(CAPACITY);
+    private final long salt;
     private final BlockKeys keys;
+    private final long[][] keyHashes = new long[Parameters.MAX_KEYS][CAPACITY];
     private final BlockRows rows;
     private final List<Book> books = new ArrayList<>();
     private final boolean[] mayHaveId = new boolean[CAPACITY];
@@ -55,6 +59,7 @@ final class BatchJudge {
 
     BatchJudge(Genesis.HashKey countKey, Host host) {
         this.host = host;
+        salt = countKey.k0();
         keys = new BlockKeys(countKey, events);
         rows = new BlockRows(
                 countKey,
@@ -119,7 +124,8 @@ final class BatchJudge {
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
                 int effectSize = EffectLayout.of(rules.calibration()).size();
-                books.add(new Book(rules, new CompiledDayRules(rules), new SlotJudge(rules.calibration()), effectSize));
+                FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
+                books.add(new Book(rules, new CompiledDayRules(rules), fields, new SlotJudge(rules.calibration()), effectSize));
             }
         }
         books.forEach(book -> book.keys.turnTo(batch));
@@ -129,11 +135,12 @@ final class BatchJudge {
         boolean hasKeys = today.keys.hasAllFields();
         if (hasKeys) {
             keys.make(today.keys);
+            keys.hashFields(today.keys, today.fields, 0, events.size(), keyHashes);
         }
         for (Kept day : kept) {
             day.slots.find(events, day.slotOfEvent);
             if (hasKeys && day.slots.day == today.rules.day()) {
-                today.judge.prepare(day.slotOfEvent, events, keys.hashes());
+                today.judge.prepare(day.slotOfEvent, events, keyHashes);
             } else {
                 // The answers could be stale by the event's turn, but asking now brings the filters' lines into the
                 // cache.
@@ -174,6 +181,7 @@ final class BatchJudge {
         }
         if (book.rules.day() != today.rules.day()) {
             keys.makeAnew(book.keys, event);
+            keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
         }
         return charge(event, slot, book, minute, wasTallied, draft);
     }
@@ -198,7 +206,7 @@ final class BatchJudge {
                 slot,
                 events,
                 event,
-                keys.hashes(),
+                keyHashes,
                 minuteOfDay,
                 Minutes.of(events.timesMillis[event]) - (minute - minuteOfDay),
                 keys.isPreferred(event, book.keys),

@@ -3,7 +3,6 @@ package hushcount.server.ledger.protocol;
 import hushcount.privacy.Calibration;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Reading;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Fence;
@@ -127,7 +126,7 @@ public final class Committed {
             Calibration calibration = standing.rulesOf(part.day())
                     .map(DayRules::calibration)
                     .orElseThrow(() -> new MismatchException("it has events of a day without rules"));
-            rows.pass(part, EffectLayout.of(calibration), outflow);
+            rows.pass(part, calibration, outflow);
             if (part.isErased()) {
                 firstWholeDay = Math.max(firstWholeDay, part.day() + 1);
             } else {

@@ -1,11 +1,13 @@
 package hushcount.server.ledger.protocol;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
 import hushcount.wire.SipLanes;
@@ -36,7 +38,9 @@ final class RowChecker {
     }
 
     /** @throws MismatchException if they disagree. Some rows may be in the outflow then, so it must not be used again. */
-    void pass(JudgedEntry.DayPart part, EffectLayout layout, Outflow outflow) {
+    void pass(JudgedEntry.DayPart part, Calibration calibration, Outflow outflow) {
+        EffectLayout layout = EffectLayout.of(calibration);
+        FieldHasher fields = new FieldHasher(calibration.parameters(), countKey.k0());
         Rows rows = part.rows();
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
         boolean isErased = part.isErased();
@@ -53,7 +57,7 @@ final class RowChecker {
             int count = readBlock(in);
             hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
             if (!isErased) {
-                matchBlock(part, layout, Minutes.ofDay(minute), count);
+                matchBlock(part, layout, fields, Minutes.ofDay(minute), count);
             }
             outflow.addAll(minute, hashes, rows.bytes(), starts, lengths, IN_ORDER, count);
         }
@@ -73,7 +77,7 @@ final class RowChecker {
         return count;
     }
 
-    private void matchBlock(JudgedEntry.DayPart part, EffectLayout layout, int minuteOfDay, int count) {
+    private void matchBlock(JudgedEntry.DayPart part, EffectLayout layout, FieldHasher fields, int minuteOfDay, int count) {
         Effects effects = part.effects();
         for (int row = 0; row < count; row++) {
             int keyIndex = KeyCodec.keyIndex(part.rows().bytes(), starts[row]);
@@ -83,7 +87,7 @@ final class RowChecker {
             if (!turnToOwedKey(effects, layout)
                     || Integer.numberOfTrailingZeros(owedKeys) != keyIndex
                     || Effects.minuteOf(effects.mark(effect)) != minuteOfDay
-                    || !layout.isOfKey(effects, effect, keyIndex, hashes[row])) {
+                    || !layout.isOfKey(effects, effect, keyIndex, fields.hash(part.rows().bytes(), starts[row], hashes[row]))) {
                 throw new MismatchException("a row is not that of the event that was charged");
             }
             owedKeys &= owedKeys - 1;

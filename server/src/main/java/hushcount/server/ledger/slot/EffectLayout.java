@@ -26,7 +26,7 @@ public record EffectLayout(int keys) {
         return counted;
     }
 
-    /** Whether the effect is on the key for which the {@link KeyHasher} gives this hash. */
+    /** Whether the effect is on the key for which the {@link FieldHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
         return Play.areOnOneKey(
                 effects.play(effect, keyIndex), Play.of(keyHash, keyIndex, 0, 0), Play.FINGERPRINT_BITS);

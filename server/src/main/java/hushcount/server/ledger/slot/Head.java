@@ -11,7 +11,7 @@ package hushcount.server.ledger.slot;
  * </pre>
  *
  * A list holds the plays from before the slot was last repacked. An account without any has the length 0. An origin is
- * the key hash of the listener's first effect; {@link KeyHasher} says what it is for.
+ * the key hash of the listener's first effect; {@link FieldHasher} says what it is for.
  */
 final class Head {
     private static final int TAG = 8;

@@ -69,7 +69,7 @@ public final class SlotJudge {
     /**
      * Fetches the memory that a block's events will need, all at once. {@link #judge} is right without it, but slower.
      *
-     * @param keyHashes from a {@link KeyHasher}: by key index, and then by event
+     * @param keyHashes from a {@link FieldHasher}: by key index, and then by event
      */
     public void prepare(@Nullable Slot[] slotOfEvent, EventColumns events, long[][] keyHashes) {
         prefetcher.fetch(slotOfEvent, events, keyHashes);

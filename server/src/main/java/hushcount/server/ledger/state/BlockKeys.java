@@ -4,6 +4,7 @@ import static hushcount.server.ledger.table.EventBlock.CAPACITY;
 
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.SipHash;
@@ -60,6 +61,15 @@ public final class BlockKeys {
             encode(book, key, event, event + 1);
             hashes[key][event] = SipHash.hash64(
                     countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
+        }
+    }
+
+    /** Gives the hashes that slots take, by key index and then by event, for some events whose keys have been made. */
+    public void hashFields(CompiledDayRules book, FieldHasher fields, int from, int to, long[][] out) {
+        for (int key = 0; key < book.keyCount(); key++) {
+            for (int event = from; event < to; event++) {
+                out[key][event] = fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
+            }
         }
     }
 

@@ -109,7 +109,7 @@ class SlotTest {
 
     /** Returns a bit for each key index on which it counted. */
     private int playIn(TestShard shard, Calibration day, String track, String region) {
-        KeyHasher hasher = new KeyHasher(day.parameters(), 1);
+        FieldHasher hasher = new FieldHasher(day.parameters(), 1);
         List<Long> keys = List.of(
                 hasher.hash(KeyCodec.encode(0, List.of(track, region)), 0, 0),
                 hasher.hash(KeyCodec.encode(1, List.of(track)), 0, 0));

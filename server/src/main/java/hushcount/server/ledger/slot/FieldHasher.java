@@ -15,12 +15,12 @@ import java.util.List;
  *
  * <p>It need not be cryptographic, since a collision can only raise its own listener's charges.
  */
-public final class KeyHasher {
+public final class FieldHasher {
     /** By key index, and then by field. A field has the same seed in every key. */
     private final long[][] seeds;
 
     /** All copies of a shard must use the same salt all day. */
-    public KeyHasher(Parameters day, long salt) {
+    public FieldHasher(Parameters day, long salt) {
         List<String> fields = day.fields();
         seeds = day.keys().stream()
                 .map(key -> key.fields().stream()
