@@ -125,7 +125,8 @@ final class BatchJudge {
             if (bookOf(rules.day()) == null) {
                 int effectSize = EffectLayout.of(rules.calibration()).size();
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
-                books.add(new Book(rules, new CompiledDayRules(rules), fields, new SlotJudge(rules.calibration()), effectSize));
+                books.add(new Book(
+                        rules, new CompiledDayRules(rules), fields, new SlotJudge(rules.calibration()), effectSize));
             }
         }
         books.forEach(book -> book.keys.turnTo(batch));

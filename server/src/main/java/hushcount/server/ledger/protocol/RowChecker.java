@@ -77,7 +77,8 @@ final class RowChecker {
         return count;
     }
 
-    private void matchBlock(JudgedEntry.DayPart part, EffectLayout layout, FieldHasher fields, int minuteOfDay, int count) {
+    private void matchBlock(
+            JudgedEntry.DayPart part, EffectLayout layout, FieldHasher fields, int minuteOfDay, int count) {
         Effects effects = part.effects();
         for (int row = 0; row < count; row++) {
             int keyIndex = KeyCodec.keyIndex(part.rows().bytes(), starts[row]);
@@ -87,7 +88,8 @@ final class RowChecker {
             if (!turnToOwedKey(effects, layout)
                     || Integer.numberOfTrailingZeros(owedKeys) != keyIndex
                     || Effects.minuteOf(effects.mark(effect)) != minuteOfDay
-                    || !layout.isOfKey(effects, effect, keyIndex, fields.hash(part.rows().bytes(), starts[row], hashes[row]))) {
+                    || !layout.isOfKey(
+                            effects, effect, keyIndex, fields.hash(part.rows().bytes(), starts[row], hashes[row]))) {
                 throw new MismatchException("a row is not that of the event that was charged");
             }
             owedKeys &= owedKeys - 1;
