@@ -24,3 +24,5 @@ identity is what a node that merely stayed down would find, as in [L16](L16.md).
 A node that was down while the controller lost its history names a possible loss, even if its own folder is whole.
 
 **Tests.** `VerdictTotalsTest`.
+
+**The argument, checked** by a model that had not written it. It is L16's, and left out the same snapshots. Those now halt the cluster as copies do ([G2](G2.md)), so `abandon-day` names the loss. The rest is a stated limit.

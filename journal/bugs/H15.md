@@ -9,6 +9,7 @@ Found by two models that tested replication and the runbook, and had written nei
 **Fix.** A node that sees a shard appear while it runs has never taken part in it. That now also holds for ledgers that begin from nothing, so a majority starts them. It writes the group's `intact` mark at once, so the knowledge outlasts a
 power cut, and `declare-dead` starts a group in which a majority has the mark. A member that was emptied, or was down when the shard appeared, still does not count ([H91](H91.md)).
 
-**The script.** The one for the split took a child's directory as the sign that it was seeded. That directory now appears when the split is ordered, so the script has to look for a seed or a snapshot in it.
+**Later.** [H91](H91.md)'s fix replaced the mark at the order by a record beside the parent. `MissedSplitTest.declaringAMemberDeadStartsAChildThatAPowerCutCaughtUnborn` has the whole story on ledger services: it checks that the
+seeds are there and that the child is stuck before it gives the order.
 
 **Tests.** `ReplicationTest.aChildThatAPowerCutCaughtUnbornStartsWithoutADeadMemberUnlessADiskWasEmptied` and `aMajorityThatKnowsAnEmptyGroupToBeNewStartsIt`.

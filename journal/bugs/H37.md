@@ -16,12 +16,13 @@
 **Second fix.** If the failing node's process had restarted too, it had no run to tell of. It now reads its files without changing them, and testifies what a start on them would answer (`StoredReplica.standing`).
 It says nothing unless its mark is intact, its vote can be read, and its log is whole as far as the mark says. To call itself empty would be simpler, but would lose entries if the other disk were old.
 
-**What is left.** The shard still waits if the failed replica alone has the newest synced entry. The restarted replica cannot tell "I never had that entry" from "I acknowledged it and my disk is old":
-all three disks are the same in both cases, and going on would lose it in the second. So no rule of the gate can mend this. The failed replica would have to hand its entries to the others without leading,
-which is a second way into a log, from a disk that is failing. That was not tried. `admin declare-dead` is the way out.
+**Third fix.** The shard still waited if the failed replica alone had the newest synced entry. The restarted replica cannot tell "I never had that entry" from "I acknowledged it and my disk is old", since the three disks are the same.
+But a failed leader's memory is not: it knows whether it committed the entry. It now leaves out the proposals of its own term beyond its commit index. A later leader could commit those only with an entry of its own, which another member would show.
+
+**What is left** is a stated limit: the failed replica was a follower, or its process has restarted too, so that only the disks can speak. `admin declare-dead` is the way out.
 
 **Cost.** Two small calls every 0.7 s from a replica that nobody calls.
 
-**Tests.** `OrdealsTest`, now on all its seeds; `FaultDuringRestartTest` on Ratis, where the returning disk is old; `TestimonyTest`. One case of `FaultDuringRestartTest` shows what is left, and is expected to fail.
+**Tests.** `OrdealsTest`, now on all its seeds; `FaultDuringRestartTest` on Ratis, where the returning disk is old; `TestimonyTest`. `theyDoSoIfOnlyTheFailingDiskHasTheNewestEntry` shows the third fix.
 On three real nodes under heavy other load, verdicts came again 22 s after the restart with failing writes, and 34 s with dropped calls.
 Where the failing node had restarted too, none came in 50 s before the second fix. After it they came in 11 s, and the count was exact.

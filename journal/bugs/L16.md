@@ -36,3 +36,12 @@ A group of one cannot tell, nor can folders that were all copied at once. Copyin
 stopped cluster holds, which must go on.
 
 **Test.** `CopiedFolderTest.theOriginalsOfMovedFoldersCountAsCopies`.
+
+## The argument, checked
+
+A model that had not written it found it sound for what it says, and wider than that in use. It needs the nodes to read the very same S, and two kinds of rollback do not give that:
+
+- A snapshot that is a volume of its own has another name. That was [G2](G2.md), and is fixed.
+- A witness of 1.0.0 records no identity, but is replaced whole every minute. So a copy that kept its times was born after it was last written, and now does not vouch (`WitnessTest.aCopyOfFormatOneThatKeptItsTimesDoesNotVouch`).
+
+The rest is a stated limit. It has no fix on the nodes, but one outside them: a record in a store that is not rolled back with them.

@@ -22,3 +22,7 @@ If all clocks stay ahead, days expire in the end, as they must after a real outa
 A group that restarts without one node has no time for 5 s. Erasure can be late, as above.
 
 **Tests.** `ClockLeapTest`, `ExpiryGuardTest`, `WrongClockIT`, and `ProposerTest.noEventIsRefusedByATimeThatIsInDoubt`.
+
+**The argument, checked** by a model that had not written it. The nodes read the same only if they read nothing but the time. The kernel also says whether a time daemon has set the clock, and the commonest case is machines that boot from a wrong
+hardware clock. A node that has just started now says so, and clocks that were never set count only as far as the latest set one (`ClockLeapTest.twoClocksThatStartAheadAndWereNeverSetDoNotOutvoteOneThatWas`).
+The cost: if the only set clock is slow, events get `retry` until another is set. For clocks that are all set, or all unset, the argument holds, and is a stated limit.

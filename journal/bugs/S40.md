@@ -8,8 +8,10 @@
 
 **Fix.** The restore drains such members as long as three nodes stay. Otherwise the controller keeps it as revoked: `restore` and `status` name it, `status --wait` fails, and later backups carry it, until it is drained or replaced.
 
-**What is left.** The certificate works until the node has left. The cluster has started from that very key, so no rule can accept its node and refuse a thief.
-A whole fix needs new keys before the first start, and peers that refuse an id's older certificates. That was not built.
+**Second fix.** The certificate still worked until the node had left, since the node and a thief hold the same key. But only the node is at the member's address. So `restore`, which has the authority's key, hands a new key to whoever
+listens there, and the roster then names a time before which that id's certificates are refused, on open connections too. A refused caller drops its TLS session, since a resumed one would stand for the old certificate.
+
+Until the restore the old certificate works, as revoked tokens do: nothing in the cluster knows of the revocation before then.
 
 **Failed attempt.** The restore was made to drain every such member, and run in the controller's tests with three nodes. With one revoked it left two nodes, and with two it left one, and `status` showed no problem.
 One disk would then hold all that is acknowledged, which is worse. What was kept is that the drain no longer waits for as many nodes as the backup had.
@@ -17,4 +19,4 @@ One disk would then hold all that is acknowledged, which is worse. What was kept
 **Cost.** After a total loss the cluster can shrink to three nodes until the operator adds more, and needs one `replace` for each such node that had to stay.
 
 **Tests.** `ControllerBackupTest.aReplacedFirstNodeStaysRevokedThroughEveryLossUntilItHasLeftAgain`, `aRemovedNodeThatTheClusterCanDoWithoutIsDrainedByTheRestore` and `soIsAReplacedOneAsLongAsThreeNodesStay`,
-and `TotalLossIT.aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain`. `aReplacedFirstNodeIsRefusedFromTheRestoreOn` shows what is left, and is marked `@KnownBug`.
+and `TotalLossIT.aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain`. The last has a thief's open connection refused, and `PeerNetworkTest` the change of certificate.

@@ -337,7 +337,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:

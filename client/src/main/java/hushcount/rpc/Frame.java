@@ -18,7 +18,7 @@ final class Frame {
     static final int HEADER_BYTES = 16;
 
     // The client opens with HELLO, which carries its token, and the server replies WELCOME, UNAUTHORIZED or
-    // INCOMPATIBLE. In a hello and a welcome, the method is the protocol's revision.
+    // INCOMPATIBLE. In a hello and a welcome, the method names revisions; see WireProtocol.
     static final int HELLO = 1;
     static final int WELCOME = 2;
     static final int REQUEST = 3;

@@ -1,5 +1,7 @@
 package hushcount.rpc;
 
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.wire.MalformedException;
 import java.io.IOException;
@@ -168,6 +170,22 @@ final class Link {
         Matcher name = COMMON_NAME.matcher(
                 tls == null ? "" : tls.getSession().getPeerPrincipal().getName());
         return name.matches() ? name.group(1) : "";
+    }
+
+    /** When the peer's certificate became valid. */
+    Instant certifiedFrom() throws IOException {
+        return tls == null
+                ? Instant.MAX
+                : ((X509Certificate) tls.getSession().getPeerCertificates()[0])
+                        .getNotBefore()
+                        .toInstant();
+    }
+
+    /** A resumed TLS session stands for the certificate that it began with, so one that was refused must not be resumed. */
+    void forgetSession() {
+        if (tls != null) {
+            tls.getSession().invalidate();
+        }
     }
 
     /** Runs the action once, on a thread of its own, with the reason for closing. */

@@ -1,5 +1,6 @@
 package hushcount.rpc;
 
+import java.util.function.Supplier;
 import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.Payload;
 import java.net.InetSocketAddress;
@@ -18,7 +19,7 @@ public final class RpcConnection implements AutoCloseable {
 
     private final InetSocketAddress address;
     private final @Nullable SSLContext tls;
-    private final WireProtocol protocol;
+    private final Supplier<WireProtocol> protocol;
     private final String token;
     private @Nullable RpcSession session;
     private boolean closed;
@@ -39,6 +40,12 @@ public final class RpcConnection implements AutoCloseable {
     }
 
     public RpcConnection(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
+        this(address, tls, () -> protocol, token);
+    }
+
+    /** @param protocol asked for each socket */
+    public RpcConnection(
+            InetSocketAddress address, @Nullable SSLContext tls, Supplier<WireProtocol> protocol, String token) {
         this.protocol = protocol;
         this.address = address;
         this.tls = tls;
@@ -60,7 +67,7 @@ public final class RpcConnection implements AutoCloseable {
                 return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "the connection is closed"));
             }
             if (session == null || session.isDueForReplacement()) {
-                session = RpcSession.start(address, tls, protocol, token);
+                session = RpcSession.start(address, tls, protocol.get(), token);
             }
             current = session;
         }

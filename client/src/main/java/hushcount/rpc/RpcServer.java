@@ -1,5 +1,7 @@
 package hushcount.rpc;
 
+import java.util.OptionalInt;
+import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.wire.Bounds;
@@ -30,7 +32,9 @@ public final class RpcServer implements AutoCloseable {
 
     private final ServerSocketChannel listener;
     private final @Nullable SSLContext tls;
-    private final boolean needClientCertificate;
+    /** Null in a server for holders of a token. */
+    private final @Nullable PeerRules peers;
+
     private final Predicate<String> acceptsToken;
     private final Map<Integer, RpcHandler.WithToken> handlers = new ConcurrentHashMap<>();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
@@ -42,7 +46,11 @@ public final class RpcServer implements AutoCloseable {
 
     /** A server for peers, each of which must show a certificate that the context trusts. Its name is their token. */
     public RpcServer(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
-        this(address, tls, true, token -> true);
+        this(address, tls, PeerRules.NONE);
+    }
+
+    public RpcServer(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules) throws IOException {
+        this(address, tls, rules, token -> true);
     }
 
     /**
@@ -53,18 +61,18 @@ public final class RpcServer implements AutoCloseable {
      */
     public RpcServer(InetSocketAddress address, @Nullable SSLContext tls, Predicate<String> acceptsToken)
             throws IOException {
-        this(address, tls, false, acceptsToken);
+        this(address, tls, null, acceptsToken);
     }
 
     private RpcServer(
             InetSocketAddress address,
             @Nullable SSLContext tls,
-            boolean needClientCertificate,
+            @Nullable PeerRules peers,
             Predicate<String> acceptsToken)
             throws IOException {
         requireTlsOrLoopback(address, tls);
         this.tls = tls;
-        this.needClientCertificate = needClientCertificate;
+        this.peers = peers;
         this.acceptsToken = acceptsToken;
         listener = ServerSocketChannel.open();
         try {
@@ -110,7 +118,7 @@ public final class RpcServer implements AutoCloseable {
     private void acceptAll() {
         while (listener.isOpen()) {
             try {
-                admit(Link.toCaller(listener.accept(), tls, needClientCertificate));
+                admit(Link.toCaller(listener.accept(), tls, peers != null));
             } catch (IOException e) {
                 if (listener.isOpen()) {
                     LOG.log(Level.WARNING, "Cannot accept a connection on port " + port() + ": " + e.getMessage());
@@ -140,24 +148,26 @@ public final class RpcServer implements AutoCloseable {
     private void greet(Link link) {
         try {
             Frame hello = link.awaitGreeting();
-            if (hello.type != Frame.HELLO || !acceptsToken.test(hello.text())) {
+            String token = peers != null ? link.certifiedName() : hello.text();
+            Predicate<String> accepts = peers != null ? holderOf(link.certifiedFrom(), peers) : acceptsToken;
+            if (hello.type != Frame.HELLO || !accepts.test(token)) {
                 link.send(RpcResponder.BAD_TOKEN);
                 link.close("the token was refused");
                 return;
             }
-            String token = needClientCertificate ? link.certifiedName() : hello.text();
-            WireProtocol protocol = needClientCertificate ? WireProtocol.PEER : WireProtocol.INGEST;
-            if (!protocol.accepts(hello)) {
+            WireProtocol protocol = peers != null ? peers.protocol() : WireProtocol.INGEST;
+            OptionalInt revision = protocol.agreeWith(hello);
+            if (revision.isEmpty()) {
                 String reason = protocol.mismatch("the node", "the caller", hello);
                 onIncompatible.accept(token, reason);
                 link.send(Frame.of(Frame.INCOMPATIBLE, 0, reason));
                 link.close(reason);
                 return;
             }
-            RpcResponder responder = new RpcResponder(link, handlers, requestBytes, token, acceptsToken);
+            RpcResponder responder = new RpcResponder(link, handlers, requestBytes, token, accepts);
             link.whenClosed(cause -> responder.end());
             link.attach(responder);
-            link.send(protocol.greeting(Frame.WELCOME, ""));
+            link.send(WireProtocol.welcome(revision.getAsInt()));
         } catch (IOException | RuntimeException e) {
             LOG.log(Level.DEBUG, () -> "Dropping " + link + ": " + link.explain(e));
             link.close("the greeting failed");
@@ -166,6 +176,10 @@ public final class RpcServer implements AutoCloseable {
                 strangers.remove(link);
             }
         }
+    }
+
+    private static Predicate<String> holderOf(Instant validFrom, PeerRules rules) {
+        return name -> rules.admits(name, validFrom);
     }
 
     /** Closes every connection. The port is free when it returns. */

@@ -114,9 +114,10 @@ final class RpcSession implements FrameInput.Receiver {
                 turn.connected();
                 dialled.beginHandshake();
             }
-            dialled.enqueue(protocol.greeting(Frame.HELLO, token));
+            dialled.enqueue(protocol.hello(token));
             Frame reply = dialled.awaitGreeting();
-            if (reply.type != Frame.WELCOME || !protocol.accepts(reply)) {
+            if (reply.type != Frame.WELCOME || protocol.agreeWith(reply).isEmpty()) {
+                dialled.forgetSession();
                 failGreeting(protocol, reply);
                 dialled.close("refused");
                 return;

@@ -11,6 +11,16 @@ import java.util.Objects;
 public final class Program {
     public static final String VERSION = readVersion();
 
+    /**
+     * The levels of a cluster at which this release can run. A level fixes the stored format, the messages between nodes and the rules
+     * of new days. A release that changes any of them raises the newest level, and does things the old way while the cluster is at the
+     * old one. It must run at the newest level of the release before it.
+     */
+    public static final Levels LEVELS = new Levels(4, 4);
+
+    /** A range, with both its ends. */
+    public record Levels(int oldest, int newest) {}
+
     private Program() {}
 
     private static String readVersion() {

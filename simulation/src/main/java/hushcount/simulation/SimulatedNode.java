@@ -250,12 +250,12 @@ final class SimulatedNode {
             }
             installed = true;
             Services services = new Services(
-                    process,
+                    process, () -> false,
                     directory,
                     config,
                     Backup.AUTHORITY.getPublic(),
                     misled ? new WrongSecret(peers, config.genesis().settings().cellSize() != null) : peers,
-                    peers::know,
+                    (members, others, _) -> peers.know(members, others),
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
                     HeapLender.UNLIMITED,
                     new PrometheusRegistry());

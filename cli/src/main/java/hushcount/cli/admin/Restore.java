@@ -2,6 +2,7 @@ package hushcount.cli.admin;
 
 import static hushcount.cli.admin.DayFolder.nameOf;
 
+import hushcount.server.identity.NodeAddress;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
@@ -49,6 +50,14 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         for (Path file : controllerFiles) {
             parts.attempt(nameOf(file), () -> merged.add(merge(file, true)));
         }
+        for (NodeAddress node : merged.stream()
+                .flatMap(part -> part.answer().revokedCertificates().stream())
+                .distinct()
+                .toList()) {
+            parts.attempt(
+                    "the revocation of " + node.id() + "'s certificate",
+                    () -> new CertificateSwap(api, requireKey()).swap(node));
+        }
         for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
             parts.attempt(nameOf(file), () -> upload(file, Map.of()).require());
         }
@@ -81,8 +90,8 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
                 .flatMap(part -> part.answer().returnedNodes().stream())
                 .distinct()
                 .forEach(node -> System.out.printf(
-                        "%s had been removed, and its certificate works again. Unless 'hushcount status' shows it"
-                                + " draining, run 'hushcount admin replace %s HOST'.%n",
+                        "%s is a member again. Unless 'hushcount status' shows it draining,"
+                                + " run 'hushcount admin replace %s HOST'.%n",
                         node, node));
         System.out.println("Repeat any later change that 'hushcount admin audit' does not show.");
         if (merged.getLast().answer().halted()) {
@@ -208,16 +217,20 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         return api.offer(BackupFolder.PATH + "/" + name, file, headers);
     }
 
+    private Path requireKey() {
+        if (keyFile == null) {
+            throw new Failure("it takes the cluster's admin/ca.key: give --dir or --key");
+        }
+        return keyFile;
+    }
+
     private Optional<byte[]> fileKey(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
             Optional<byte[]> encapsulation = BackupCipher.encapsulation(in);
             if (encapsulation.isEmpty()) {
                 return Optional.empty();
             }
-            if (keyFile == null) {
-                throw new Failure("it takes the cluster's admin/ca.key: give --dir or --key");
-            }
-            return Optional.of(BackupCipher.fileKey(encapsulation.get(), Certificates.readKey(keyFile)));
+            return Optional.of(BackupCipher.fileKey(encapsulation.get(), Certificates.readKey(requireKey())));
         } catch (AuthenticatedStream.BrokenSealException e) {
             throw new Failure(file + " cannot be opened with " + keyFile, e);
         }

@@ -14,6 +14,7 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "clock", value = AdminRequest.SetClock.class),
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
+    @JsonSubTypes.Type(name = "retire-certificates", value = AdminRequest.RetireCertificates.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
@@ -36,6 +37,9 @@ public sealed interface AdminRequest {
 
     /** Moves everything off a node, which may be dead, then removes it. */
     record Drain(String node) implements AdminRequest {}
+
+    /** Has all nodes refuse a member's certificates that became valid before that time. */
+    record RetireCertificates(String node, Instant before) implements AdminRequest {}
 
     /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
     record GiveUp(String node) implements AdminRequest {}

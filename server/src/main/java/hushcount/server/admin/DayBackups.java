@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,6 +71,8 @@ public interface DayBackups {
      * What restoring the controller's file came to.
      *
      * @param renamedTokens the new names of the backup's tokens whose own were taken
+     * @param returnedNodes the members that the backup has as removed
+     * @param revokedCertificates those of them that need a new certificate, after which the old ones must be retired
      */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     record RestoredController(
@@ -77,7 +80,8 @@ public interface DayBackups {
             boolean ownTokenRevoked,
             boolean halted,
             Map<String, String> renamedTokens,
-            List<String> returnedNodes) {}
+            List<String> returnedNodes,
+ List<NodeAddress> revokedCertificates) {}
 
     Contents contents();
 

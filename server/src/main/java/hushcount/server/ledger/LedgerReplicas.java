@@ -1,5 +1,9 @@
 package hushcount.server.ledger;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.List;
+import java.util.Comparator;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
@@ -53,8 +57,14 @@ final class LedgerReplicas {
     /** Removals go on in the background, since a restore that is under way cannot be cut short. */
     private final Map<Integer, CompletableFuture<Void>> leaving = new HashMap<>();
 
+    private final Lock following = new ReentrantLock();
+    private final NewChildren children;
+    /** The children that wait to be opened. */
+    private final Set<Integer> undecided = new HashSet<>();
+
     private long followedVersion = NO_VERSION;
     private Set<Integer> followedShards = Set.of();
+    private List<LedgerShard> followedLedgers = List.of();
 
     LedgerReplicas(
             Environment env,
@@ -79,12 +89,45 @@ final class LedgerReplicas {
         this.copies = copies;
         this.surroundings = surroundings;
         this.wakeLeader = wakeLeader;
+        children = new NewChildren(directory, copies);
     }
 
     void follow(View view) throws IOException, InterruptedException {
-        if (view.version() == followedVersion && leaving.isEmpty()) {
+        following.lock();
+        try {
+            if (view.version() != followedVersion || !leaving.isEmpty() || !undecided.isEmpty()) {
+                openAndRemove(view);
+            }
+            noteChildren();
+        } finally {
+            following.unlock();
+        }
+    }
+
+    /** Records the copies that were confirmed after the last view was followed. It does not wait for a step that is under way. */
+    void prepareToStop() {
+        if (following.tryLock()) {
+            try {
+                noteChildren();
+            } finally {
+                following.unlock();
+            }
+        }
+    }
+
+    private void noteChildren() {
+        if (followedVersion == NO_VERSION) {
             return;
         }
+        try {
+            children.follow(followedLedgers, undecided);
+        } catch (IOException e) {
+            // The older record proves less, and the copies must go on beside a full disk.
+            LOG.debug("Cannot note the ledgers' children", e);
+        }
+    }
+
+    private void openAndRemove(View view) throws IOException, InterruptedException {
         leaving.values().removeIf(CompletableFuture::isDone);
         if (followedVersion == NO_VERSION && copies.isEmpty()) {
             Directories.deleteTree(scratchIn(directory));
@@ -93,32 +136,45 @@ final class LedgerReplicas {
         if (!view.progress().halted()) {
             removeStrays(view);
         }
-        for (LedgerShard shard : view.topology().ledgers()) {
-            if (shard.placement().heldBy(self) && !leaving.containsKey(shard.id())) {
-                if (isNewHere(view, shard)) {
-                    raft.expectNew(shard.id());
-                }
+        undecided.clear();
+        // A parent has a lower id than its children, which ask its copy.
+        for (LedgerShard shard : view.topology().ledgers().stream()
+                .filter(listed -> listed.placement().heldBy(self) && !leaving.containsKey(listed.id()))
+                .sorted(Comparator.comparingInt(LedgerShard::id))
+                .toList()) {
+            if (copies.containsKey(shard.id()) || prepare(view, shard)) {
                 keep(view, shard);
-                // No node opens a child before the controller lists it, and this view is newer than the process.
-                if (shard.splitChild() != 0 && !leaving.containsKey(shard.splitChild())) {
-                    raft.expectNew(shard.splitChild());
-                }
+            } else {
+                undecided.add(shard.id());
             }
         }
         followedVersion = view.version();
+        followedLedgers = view.topology().ledgers();
         followedShards = view.topology().ledgers().stream().map(LedgerShard::id).collect(Collectors.toSet());
     }
 
-    /**
-     * Whether a shard has appeared while this node was running. It begins from nothing, as after an abandoned day, or is a
-     * child whose order to split was in none of this node's views. A child's seed may be here already.
-     */
-    private boolean isNewHere(View view, LedgerShard shard) throws IOException {
+    /** Tells Raft if this node has never taken part in a shard that is about to open. Returns false if that cannot be told yet. */
+    private boolean prepare(View view, LedgerShard shard) throws IOException {
+        if (shard.placement().members().contains(self)) {
+            switch (beginsFromNothing(view, shard) ? NewChildren.Past.NONE : children.pastOf(shard)) {
+                case UNDECIDED -> {
+                    return false;
+                }
+                case NONE -> raft.expectNew(shard.id());
+                case NONE_ON_RECORD -> raft.noteNeverJoined(shard.id());
+                case POSSIBLE -> {}
+            }
+        }
+        children.noteOpening(shard);
+        return true;
+    }
+
+    /** Whether a shard without a parent has appeared while this node was running, as after an abandoned day. */
+    private boolean beginsFromNothing(View view, LedgerShard shard) throws IOException {
         return followedVersion != NO_VERSION
                 && !followedShards.contains(shard.id())
-                && shard.placement().members().contains(self)
-                && (followedShards.contains(shard.parent())
-                        || (mayStartEmpty(view, shard) && !raft.storedGroups().contains((long) shard.id())));
+                && mayStartEmpty(view, shard)
+                && !raft.storedGroups().contains((long) shard.id());
     }
 
     private static boolean mayStartEmpty(View view, LedgerShard shard) {

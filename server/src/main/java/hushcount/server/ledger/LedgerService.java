@@ -182,6 +182,7 @@ public final class LedgerService implements AutoCloseable {
     @Override
     public void close() throws IOException {
         upkeep.close();
+        replicas.prepareToStop();
         leads.close();
         feed.close();
         feedServer.close();

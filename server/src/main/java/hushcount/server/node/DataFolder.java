@@ -17,8 +17,8 @@ import java.util.Optional;
  * cluster's Raft logs could pass for this one's.
  */
 final class DataFolder {
-    /** The mark's version is the whole folder's. Raise it in each release whose files the last one cannot read. */
-    static final FileFormat FORMAT = new FileFormat("HCOW", 3);
+    /** The mark's version is the whole folder's stored format, which is a level of the cluster. This is the newest. */
+    static final FileFormat FORMAT = new FileFormat("HCOW", Program.LEVELS.newest());
 
     private record Owner(String cluster, String node) {}
 

@@ -1,5 +1,9 @@
 package hushcount.server.node;
 
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.tls.NodeCredentials;
+import java.io.UncheckedIOException;
+import hushcount.server.store.SystemCalls;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.http.HttpApi;
@@ -60,9 +64,15 @@ public final class Node implements AutoCloseable {
         SSLContext tls = certificates.context();
         PrometheusRegistry metrics = new PrometheusRegistry();
         PeerNetwork peers = running.keep(new PeerNetwork(self.id(), new InetSocketAddress(host, self.peerPort()), tls));
+        peers.registerWithCaller(
+                PeerMethod.RENEW_CERTIFICATE,
+                (caller, request) -> caller.equals(self.id())
+                        ? CompletableFuture.supplyAsync(() -> install(request, directory), Environment.SYSTEM::spawn)
+                        : CompletableFuture.failedFuture(new IOException("it takes a certificate of " + self.id())));
         Lanes lanes = new Lanes();
         Services services = running.keep(new Services(
                 Environment.SYSTEM,
+                SystemCalls::isClockSynchronized,
                 directory,
                 config,
                 TlsFiles.authorityKey(directory.tls()),
@@ -102,6 +112,15 @@ public final class Node implements AutoCloseable {
                 config.genesis().clusterId(),
                 Program.VERSION,
                 self.port());
+    }
+
+    private static byte[] install(byte[] credentials, NodeDirectory directory) {
+        try {
+            Json.read(credentials, NodeCredentials.class).writeTo(directory.tls());
+            return new byte[0];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Only a start creates all that the services need, and tells them what they have lost. */

@@ -1,5 +1,7 @@
 package hushcount.server.node;
 
+import hushcount.server.peer.AddressBook;
+import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
@@ -76,14 +78,15 @@ public final class Services implements AutoCloseable {
 
     private volatile Optional<List<String>> ownLedgerGroup = Optional.empty();
 
-    /** Starts the services in the order that they depend on each other. See {@link RosterKeeper} for the address book. */
+    /** Starts the services in the order that they depend on each other. */
     public Services(
             Environment env,
+            BooleanSupplier clockIsSynchronized,
             NodeDirectory directory,
             NodeConfig config,
             PublicKey authority,
             Peers peers,
-            BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook,
+            AddressBook addressBook,
             Raft replicas,
             HeapLender heap,
             PrometheusRegistry metrics)
@@ -103,7 +106,7 @@ public final class Services implements AutoCloseable {
             Peers anyCell = new RelayedPeers(env, peers, rosters::cells);
             DeadNodes.serve(peers, raft);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
-            wallClock = new SampledClock(env, peers);
+            wallClock = new SampledClock(env, clockIsSynchronized, peers);
             link.onChange(this::findOwnLedgerGroup);
             link.onChange(() ->
                     wallClock.forget(node -> rosters.cells().roster().node(node).isEmpty()));

@@ -104,6 +104,9 @@ public final class PeerMethod {
     /** A roster's version, answered with whether the node wants it; and then the roster. */
     public static final int OFFER_ROSTER = 89;
 
+    /** From the operator, under a new certificate of this very node: that certificate and its key, to be used from now on. */
+    public static final int RENEW_CERTIFICATE = 86;
+
     /** A question for a node of another cell, to be passed on. */
     public static final int RELAY = 90;
     /** To a head of the caller's cell: a heartbeat, to be passed on with others. */

@@ -1,5 +1,8 @@
 package hushcount.server.peer;
 
+import hushcount.rpc.WireProtocol;
+import hushcount.rpc.PeerRules;
+import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcConnection;
@@ -25,7 +28,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /** {@link Peers} over sockets. Connections open at their first call, and a call to this node itself uses none. */
-public final class PeerNetwork implements Peers, AutoCloseable {
+public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoCloseable {
     private record Route(InetSocketAddress address, Map<Lane, RpcConnection> lanes) {
         void close() {
             lanes.values().forEach(RpcConnection::close);
@@ -44,16 +47,20 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     private final Map<Integer, LongAdder> callsByMethod = new ConcurrentHashMap<>();
     private final IncompatibleCallers incompatible = new IncompatibleCallers(Environment.SYSTEM, "node");
     private volatile Set<String> members = Set.of();
+    private volatile Map<String, Instant> certifiedFrom = Map.of();
+    private volatile WireProtocol protocol = WireProtocol.PEER;
 
     public PeerNetwork(String self, InetSocketAddress listenOn, SSLContext tls) throws IOException {
         this.self = self;
         this.tls = tls;
-        this.server = new RpcServer(listenOn, tls);
+        this.server = new RpcServer(listenOn, tls, this);
         server.whenIncompatible(incompatible::refused);
     }
 
-    /** Serves exactly these members from now on, and can call them and the others. */
-    public synchronized void know(List<NodeAddress> present, List<NodeAddress> others) {
+    @Override
+    public synchronized void know(
+            List<NodeAddress> present, List<NodeAddress> others, Map<String, Instant> certifiedFrom) {
+        this.certifiedFrom = certifiedFrom;
         members = present.stream().map(NodeAddress::id).collect(Collectors.toUnmodifiableSet());
         Map<String, InetSocketAddress> addresses = Stream.concat(present.stream(), others.stream())
                 .collect(Collectors.toMap(
@@ -65,6 +72,21 @@ public final class PeerNetwork implements Peers, AutoCloseable {
             }
         });
         addresses.forEach((node, address) -> routes.putIfAbsent(node, new Route(address, new ConcurrentHashMap<>())));
+    }
+
+    /** Makes no further connection with a release that cannot run at that level. */
+    public void requireLevel(int level) {
+        protocol = WireProtocol.PEER.from(level);
+    }
+
+    @Override
+    public boolean admits(String name, Instant validFrom) {
+        return !validFrom.isBefore(certifiedFrom.getOrDefault(name, Instant.MIN));
+    }
+
+    @Override
+    public WireProtocol protocol() {
+        return protocol;
     }
 
     @Override
@@ -85,7 +107,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
         }
         callsByMethod.computeIfAbsent(method, _ -> new LongAdder()).increment();
         return route.lanes()
-                .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls))
+                .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls, this::protocol, ""))
                 .call(method, request, timeout);
     }
 
@@ -128,7 +150,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     @Override
     public void close() {
         server.close();
-        know(List.of(), List.of());
+        know(List.of(), List.of(), certifiedFrom);
     }
 
     /** Behaves as a remote call does: there is a time-out, and failures are {@link RpcException}s. */

@@ -33,6 +33,12 @@ public interface RaftHost extends AutoCloseable {
      */
     void expectNew(long groupId) throws IOException;
 
+    /**
+     * The same for a node that knows it only from its disk, which may be an old image. Its replica then counts as intact, but must pass
+     * the restart gate as after any restart.
+     */
+    void noteNeverJoined(long groupId) throws IOException;
+
     /** Stops the replica, if open, and leaves its files. The machine is not called after this returns. */
     void stop(long groupId);
 

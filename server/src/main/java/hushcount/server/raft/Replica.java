@@ -66,6 +66,8 @@ public interface Replica {
     /** How far the group's log reached when this replica first heard enough of the others; the largest number until then. */
     long indexAtStart();
 
+    Continuity continuity();
+
     /** From now on its files count as the original, if they are a copy. */
     void adoptCopy();
 

@@ -1,8 +1,7 @@
 package hushcount.server.store;
 
+import java.util.regex.Pattern;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,21 +13,27 @@ public final class DiskGuard {
     private static final int RESERVE_DIVISOR = 8;
     private static final int FLOOR_DIVISOR = 32;
 
+    private static final Pattern OUT_OF_ROOM = Pattern.compile("No space left on device|(Disk q|Q)uota exceeded");
+
     private final LongSupplier freeBytes;
-    private final long reserveBytes;
+    private final LongSupplier reserveBytes;
     private final Map<Object, Long> claimedBytes = new HashMap<>();
     private volatile long furtherReserveBytes;
 
     public DiskGuard(LongSupplier freeBytes, long reserveBytes) {
+        this(freeBytes, () -> reserveBytes);
+    }
+
+    private DiskGuard(LongSupplier freeBytes, LongSupplier reserveBytes) {
         this.freeBytes = freeBytes;
         this.reserveBytes = reserveBytes;
     }
 
-    /** Guards the disk of an existing directory, reserving an eighth of it, or 2 GiB if that is less. */
+    /** Guards the disk of an existing directory, reserving an eighth of it or of its quota, or 2 GiB if that is less. */
     public static DiskGuard of(Path directory) throws IOException {
-        FileStore disk = Files.getFileStore(directory);
+        DiskSpace space = new DiskSpace(directory);
         return new DiskGuard(
-                () -> usableBytes(disk), Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / RESERVE_DIVISOR));
+                space::usableBytes, () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR));
     }
 
     /** For a disk that never fills. */
@@ -36,19 +41,10 @@ public final class DiskGuard {
         return new DiskGuard(() -> Long.MAX_VALUE, 0);
     }
 
-    /** Whether a write failed on a full disk. Java tells that only by the system's words. */
+    /** Whether a write failed on a full disk or quota. Java tells that only by the system's words. */
     public static boolean ranOutOfRoom(Exception failure) {
         return failure instanceof IOException
-                && String.valueOf(failure.getMessage()).contains("No space left on device");
-    }
-
-    /** A disk that does not answer has no room. */
-    private static long usableBytes(FileStore disk) {
-        try {
-            return disk.getUsableSpace();
-        } catch (IOException e) {
-            return 0;
-        }
+                && OUT_OF_ROOM.matcher(String.valueOf(failure.getMessage())).find();
     }
 
     /** Sets the part of the reserve that grows with the node's state. */
@@ -56,9 +52,9 @@ public final class DiskGuard {
         furtherReserveBytes = bytes;
     }
 
-    /** What is free beyond the reserve; negative within it. Costs one system call. */
+    /** What is free beyond the reserve; negative within it. Costs some system calls. */
     public long roomBytes() {
-        return freeBytes() - reserveBytes - furtherReserveBytes;
+        return freeBytes() - reserveBytes.getAsLong() - furtherReserveBytes;
     }
 
     /** What is free beyond the reserve, and not claimed. */
@@ -83,7 +79,7 @@ public final class DiskGuard {
 
     /** What is free and not claimed, down to the floor: the last of the reserve, which is kept for the logs. */
     synchronized long unclaimedAboveFloorBytes() {
-        return freeBytes() - reserveBytes / FLOOR_DIVISOR - allClaimedBytes();
+        return freeBytes() - reserveBytes.getAsLong() / FLOOR_DIVISOR - allClaimedBytes();
     }
 
     /** Like {@link #claim}, for a file that a release may wait for. It may use the reserve down to the floor. */

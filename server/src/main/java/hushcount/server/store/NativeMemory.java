@@ -14,8 +14,10 @@ public final class NativeMemory {
     /** An access through this compiles to a bare load. A segment for each page would cost a check and a cache miss. */
     public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+    static final boolean ON_LINUX = System.getProperty("os.name").equals("Linux");
+
     private static final int READ_WRITE = 3;
-    private static final int PRIVATE_ANONYMOUS = System.getProperty("os.name").equals("Linux") ? 0x22 : 0x1002;
+    private static final int PRIVATE_ANONYMOUS = ON_LINUX ? 0x22 : 0x1002;
     private static final long FAILED = -1;
     private static final MethodHandle MMAP = link(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
@@ -43,9 +45,9 @@ public final class NativeMemory {
         call(MUNMAP, address, bytes);
     }
 
-    static MethodHandle link(String name, FunctionDescriptor signature) {
+    static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 
     static Object call(MethodHandle function, Object... arguments) {

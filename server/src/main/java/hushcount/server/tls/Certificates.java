@@ -72,9 +72,12 @@ public final class Certificates {
 
     /** Reads what {@link #save} wrote. Other authorities that were added to ca.pem are passed over, so that no node trusts them. */
     public static Certificates load(Path dir) throws IOException {
-        Path file = dir.resolve(TlsFiles.AUTHORITY);
+        return load(dir.resolve(TlsFiles.AUTHORITY), dir.resolve(AUTHORITY_KEY));
+    }
+
+    public static Certificates load(Path file, Path keyFile) throws IOException {
         List<X509Certificate> candidates = TrustedCertificates.read(file);
-        PrivateKey key = PemFiles.readKey(dir.resolve(AUTHORITY_KEY));
+        PrivateKey key = PemFiles.readKey(keyFile);
         String proof = OwnersProof.make(key);
         return candidates.stream()
                 .filter(candidate -> OwnersProof.holds(proof, candidate.getPublicKey()))

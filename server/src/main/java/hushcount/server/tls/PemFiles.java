@@ -47,10 +47,14 @@ final class PemFiles {
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             writer.writeObject(content);
         }
+        writeText(file, text.toString());
+    }
+
+    static void writeText(Path file, String text) throws IOException {
         // A temporary file is created with mode 0600.
         Path draft = Files.createTempFile(
                 Files.createDirectories(file.toAbsolutePath().getParent()), "pem", ".tmp");
-        Files.writeString(draft, text.toString(), StandardOpenOption.SYNC);
+        Files.writeString(draft, text, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -1,5 +1,11 @@
 package hushcount.server.view;
 
+import java.util.Collections;
+import java.util.Map;
+import java.time.Instant;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.stream.Collectors;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import java.util.List;
@@ -12,20 +18,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cells each node is in one; see {@link Cells}. Stored format 1 names none, and all its nodes are one cell.
  * @param removed the ids that have left for good; unknown in stored formats 1 and 2
+ * @param certifiedFrom for the members whose older certificates are refused, the time from which theirs must be valid
  */
 public record Roster(
         long version,
         List<NodeAddress> nodes,
         Placement controller,
         List<List<String>> cells,
-        @Nullable List<String> removed) {
+        @Nullable List<String> removed,
+        Map<String, Instant> certifiedFrom) {
     public Roster {
         cells = Objects.requireNonNullElseGet(cells, () -> oneCell(nodes));
+        certifiedFrom = ofMembers(certifiedFrom, nodes);
     }
 
     /** One that no node has left. */
     public Roster(long version, List<NodeAddress> nodes, Placement controller, List<List<String>> cells) {
-        this(version, nodes, controller, cells, List.of());
+        this(version, nodes, controller, cells, List.of(), Map.of());
     }
 
     /** One whose nodes are also all one cell. */
@@ -37,12 +46,35 @@ public record Roster(
         return List.of(nodes.stream().map(NodeAddress::id).toList());
     }
 
+    private static Map<String, Instant> ofMembers(@Nullable Map<String, Instant> byNode, List<NodeAddress> nodes) {
+        Map<String, Instant> kept = new TreeMap<>(Objects.requireNonNullElse(byNode, Map.of()));
+        if (!kept.isEmpty()) {
+            kept.keySet().retainAll(nodes.stream().map(NodeAddress::id).collect(Collectors.toSet()));
+        }
+        return Collections.unmodifiableMap(kept);
+    }
+
+    /** The cells stay as they were, and may need to be arranged anew. */
+    public Roster withNodes(List<NodeAddress> members, Placement newController) {
+        return new Roster(version, members, newController, cells, removed, certifiedFrom);
+    }
+
+    public Roster withCells(List<List<String>> changed) {
+        return new Roster(version, nodes, controller, changed, removed, certifiedFrom);
+    }
+
+    public Roster withCertifiedFrom(String node, Instant time) {
+        Map<String, Instant> times = new HashMap<>(certifiedFrom);
+        times.put(node, time);
+        return new Roster(version, nodes, controller, cells, removed, times);
+    }
+
     public Roster withVersion(long changed) {
-        return new Roster(changed, nodes, controller, cells, removed);
+        return new Roster(changed, nodes, controller, cells, removed, certifiedFrom);
     }
 
     public Roster withRemoved(@Nullable List<String> ids) {
-        return new Roster(version, nodes, controller, cells, ids);
+        return new Roster(version, nodes, controller, cells, ids, certifiedFrom);
     }
 
     /** False for a member, and for a node that was added since. */

@@ -107,7 +107,7 @@ class ControllerServiceTest {
     }
 
     private RosterKeeper rosters(Peers peers) throws IOException {
-        return new RosterKeeper(config, rosterFile(), peers, (_, _) -> {});
+        return new RosterKeeper(config, rosterFile(), peers, (_, _, _) -> {});
     }
 
     private Path rosterFile() {
@@ -130,6 +130,9 @@ class ControllerServiceTest {
 
         @Override
         public void expectNew(long groupId) {}
+
+        @Override
+        public void noteNeverJoined(long groupId) {}
 
         @Override
         public void stop(long groupId) {}

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.raft.Continuity;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -71,6 +72,11 @@ final class StagedReplica implements Replica {
     @Override
     public boolean restsOnCopies() {
         return false;
+    }
+
+    @Override
+    public Continuity continuity() {
+        return new Continuity.Confirmed(0);
     }
 
     @Override

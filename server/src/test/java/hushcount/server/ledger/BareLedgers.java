@@ -118,6 +118,10 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         node.copier().close();
     }
 
+    RaftHost raftOf(String id) {
+        return Objects.requireNonNull(nodes.get(id)).raft();
+    }
+
     Path directoryOf(String id) {
         return root.resolve(id);
     }

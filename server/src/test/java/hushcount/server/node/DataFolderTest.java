@@ -30,7 +30,7 @@ class DataFolderTest {
         DataFolder.requireReadable(data());
         DataFolder.claim(data(), "c", "n1");
 
-        assertThatThrownBy(() -> AtomicFile.read(mark(), RELEASED)).hasMessageContaining("has format version 3");
+        assertThatThrownBy(() -> AtomicFile.read(mark(), RELEASED)).hasMessageContaining("has format version 4");
     }
 
     @Test
@@ -55,9 +55,9 @@ class DataFolderTest {
 
     @Test
     void aNewerFolderIsRefusedBeforeAnythingElseIsRead() throws IOException {
-        AtomicFile.write(mark(), new FileFormat("HCOW", 4), new byte[] {1});
+        AtomicFile.write(mark(), new FileFormat("HCOW", 5), new byte[] {1});
 
-        assertStartIsRefused(mark(), "has stored format 4");
+        assertStartIsRefused(mark(), "has stored format 5");
     }
 
     @Test

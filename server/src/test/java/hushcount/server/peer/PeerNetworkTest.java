@@ -3,6 +3,10 @@ package hushcount.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import java.time.Instant;
+import hushcount.server.tls.NodeCredentials;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Loopback;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.WireProtocol;
@@ -42,12 +46,38 @@ class PeerNetworkTest {
                         new RpcConnection(address, TlsFiles.load(dir.resolve("n2")), WireProtocol.PEER, "n1")) {
             n1.register(SECRET, CompletableFuture::completedFuture);
             n1.registerForAnyCertificate(OPEN, CompletableFuture::completedFuture);
-            n1.know(List.of(first, second), List.of());
+            n1.know(List.of(first, second), List.of(), Map.of());
             assertThat(call(n2, SECRET)).isEqualTo(REQUEST);
 
-            n1.know(List.of(first), List.of(second));
+            n1.know(List.of(first), List.of(second), Map.of());
             assertThatThrownBy(() -> call(n2, SECRET)).hasMessageContaining("n2 is not a node of the cluster");
             assertThat(call(n2, OPEN)).isEqualTo(REQUEST);
+        }
+    }
+
+    @Test
+    void aRetiredCertificateIsRefusedOnAnOpenConnectionAndItsSuccessorIsServed() throws Exception {
+        Certificates authority = Certificates.create("test");
+        authority.issue(dir.resolve("n1"), "n1", List.of(HOST));
+        authority.issue(dir.resolve("n2"), "n2", List.of(HOST));
+        Instant old = NodeCredentials.validFrom(dir.resolve("n2"));
+        List<NodeAddress> nodes = List.of(new NodeAddress("n1", HOST, 7700, ""), new NodeAddress("n2", HOST, 7710, ""));
+        try (PeerNetwork n1 = listen();
+                RpcConnection n2 = new RpcConnection(address, TlsFiles.load(dir.resolve("n2")))) {
+            n1.register(SECRET, CompletableFuture::completedFuture);
+            n1.know(nodes, List.of(), Map.of());
+            assertThat(call(n2, SECRET)).isEqualTo(REQUEST);
+
+            n1.know(nodes, List.of(), Map.of("n2", old.plusSeconds(1)));
+            assertThatThrownBy(() -> call(n2, SECRET)).hasMessageContaining("not valid");
+
+            // Certificates are dated in whole seconds.
+            Thread.sleep(1100);
+            authority.issue(dir.resolve("fresh"), "n2", List.of(HOST));
+            NodeCredentials.readFrom(dir.resolve("fresh")).writeTo(dir.resolve("n2"));
+            Eventually.await("the new certificate", () -> n2.call(SECRET, REQUEST, Duration.ofSeconds(30))
+                    .handle((_, failure) -> failure == null)
+                    .join());
         }
     }
 

@@ -111,6 +111,13 @@ public final class ModelHost implements RaftHost {
     }
 
     @Override
+    public void noteNeverJoined(long groupId) throws IOException {
+        if (!replicas.containsKey(groupId)) {
+            files(groupId).markUnborn();
+        }
+    }
+
+    @Override
     public void stop(long groupId) {
         Optional.ofNullable(replicas.get(groupId))
                 .ifPresent(replica -> replica.close().join());

@@ -1,5 +1,6 @@
 package hushcount.simulation.raft;
 
+import hushcount.server.raft.Continuity;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -255,6 +256,11 @@ final class ModelReplica implements Replica {
     @Override
     public boolean restsOnCopies() {
         return gate.restsOnCopies();
+    }
+
+    @Override
+    public Continuity continuity() {
+        return gate.continuity();
     }
 
     @Override

@@ -3,7 +3,11 @@ package hushcount.server.ledger;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.nio.file.Files;
+import java.util.Set;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.ledger.Fixtures.Event;
@@ -49,7 +53,6 @@ class MissedSplitTest {
         LOST
     }
 
-    /** Ends with a and c running. */
     private interface Story {
         void play(BareLedgers ledgers) throws IOException, InterruptedException;
     }
@@ -75,7 +78,6 @@ class MissedSplitTest {
     }
 
     @Test
-    @KnownBug(ids = "H91", shownBy = "WITHHELD")
     void aMemberThatWasDownAtTheOrderCounts() {
         Fate fate = after(ledgers -> {
             ledgers.stop("a");
@@ -104,7 +106,6 @@ class MissedSplitTest {
     }
 
     @Test
-    @KnownBug(ids = "L106", shownBy = "LOST")
     void norDoesItIfBothFoldersSawTheOrder() {
         Fate fate = after(ledgers -> {
             orderSplit(ledgers);
@@ -114,7 +115,6 @@ class MissedSplitTest {
     }
 
     @Test
-    @KnownBug(ids = "L106", shownBy = "LOST")
     void aChildThatHasRunDoesNotBeginAgainFromItsSeed() {
         Fate fate = after(ledgers -> {
             orderSplit(ledgers);
@@ -130,7 +130,82 @@ class MissedSplitTest {
         assertThat(fate).as(FATE).isEqualTo(Fate.WITHHELD);
     }
 
+    /** The power fails once the parent has split, before or after any node has opened the child, and c does not come back. */
+    @ParameterizedTest(name = "a has opened the child: {0}")
+    @ValueSource(booleans = {false, true})
+    void declaringAMemberDeadStartsAChildThatAPowerCutCaughtUnborn(boolean opened) {
+        Fate fate = on(ledgers -> {
+            cutPowerAfterSeeding(ledgers, opened);
+            ledgers.start("a");
+            ledgers.start("b");
+            process.sleep(Duration.ofSeconds(30));
+            assertThat(ledgers.trySend(CHILD, EVENT)).as("before the order").isEmpty();
+
+            await(() -> {
+                List.of("a", "b").forEach(node -> ledgers.raftOf(node).goOnWithout(Set.of("c")));
+                return ledgers.trySend(CHILD, EVENT).isPresent();
+            });
+        });
+        assertThat(fate).as(FATE).isEqualTo(Fate.KEPT);
+    }
+
+    @Test
+    void soDoesDeclaringThatAllFoldersWereMovedMeanwhile() {
+        Fate fate = on(ledgers -> {
+            cutPowerAfterSeeding(ledgers, false);
+            for (String node : THREE) {
+                replaceByCopy(ledgers.directoryOf(node));
+                ledgers.start(node);
+                ledgers.raftOf(node).adoptCopies();
+            }
+            await(() -> ledgers.trySend(CHILD, EVENT).isPresent());
+        });
+        assertThat(fate).as(FATE).isEqualTo(Fate.KEPT);
+    }
+
+    private void cutPowerAfterSeeding(BareLedgers ledgers, boolean opened) throws IOException, InterruptedException {
+        orderSplit(ledgers);
+        for (String node : THREE) {
+            splitParent(ledgers, node);
+        }
+        ledgers.stop("b");
+        ledgers.stop("c");
+        if (!opened) {
+            ledgers.stop("a");
+        }
+        ledgers.place(ORDERED.halves().toArray(LedgerShard[]::new));
+        if (opened) {
+            await(() -> ledgers.copy("a", CHILD).isPresent());
+            ledgers.stop("a");
+        }
+        assertThat(ledgers.directoryOf("b").resolve("raft/" + CHILD + "/seed")).exists();
+    }
+
+    private static void replaceByCopy(Path folder) throws IOException {
+        Path original = folder.resolveSibling("original");
+        Directories.move(folder, original);
+        try (Stream<Path> files = Files.walk(original)) {
+            for (Path file : files.toList()) {
+                Path copy = folder.resolve(original.relativize(file));
+                if (Files.isDirectory(file)) {
+                    Files.createDirectories(copy);
+                } else {
+                    Files.write(copy, Files.readAllBytes(file));
+                }
+            }
+        }
+        Directories.deleteTree(original);
+    }
+
+    /** For a story that ends with a and c running. */
     private Fate after(Story story) {
+        return on(ledgers -> {
+            story.play(ledgers);
+            ledgers.start("b");
+        });
+    }
+
+    private Fate on(Story story) {
         return scheduler.run(process, () -> {
             try (BareLedgers ledgers = new BareLedgers(
                     process,
@@ -139,7 +214,6 @@ class MissedSplitTest {
                     THREE)) {
                 awaitParent(ledgers);
                 story.play(ledgers);
-                ledgers.start("b");
                 return fateOfEvent(ledgers);
             }
         });

@@ -5,6 +5,12 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.tls.TlsFiles;
+import hushcount.rpc.RpcConnection;
+import java.util.function.Supplier;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLContext;
 import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Cli;
 import hushcount.cli.e2e.Drill;
@@ -197,7 +203,18 @@ class TotalLossIT {
             drill.restart(
                     List.of(drill.node("n1"), drill.node("n2"), drill.node("n3")), TotalLossIT::makeUnusedAtRestart);
             drill.awaitWithheld("an earlier cluster");
-            assertThat(drill.run("admin", "restore", backups).ok()).contains("admin replace n3");
+            SSLContext stolen = TlsFiles.load(copyOfCertificates(drill.node("n3")));
+            InetSocketAddress peerPort = InetSocketAddress.createUnresolved(
+                    "127.0.0.1", drill.node("n1").address().peerPort());
+            try (RpcConnection thief = new RpcConnection(peerPort, stolen)) {
+                Supplier<byte[]> ask = () ->
+                        thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE).join();
+                assertThat(ask.get()).isNotEmpty();
+                assertThat(drill.run("admin", "restore", backups).ok()).contains("admin replace n3", "are refused");
+                drill.await("the refusal", () -> thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE)
+                        .handle((_, failure) -> String.valueOf(failure).contains("not valid"))
+                        .join());
+            }
             drill.run("admin", "begin").ok();
             drill.run("admin", "give-up-days").ok();
             drill.setClock(RESTART);
@@ -229,6 +246,14 @@ class TotalLossIT {
             drill.playMinute();
             drill.assertUnchanged(START, START);
         }
+    }
+
+    private Path copyOfCertificates(LocalNode node) throws IOException {
+        Path copy = Files.createDirectory(work.resolve("stolen"));
+        for (Path file : Directories.list(node.directory().tls())) {
+            Files.copy(file, copy.resolve(file.getFileName()));
+        }
+        return copy;
     }
 
     private static void makeUnusedAtRestart(LocalNode node) throws IOException {

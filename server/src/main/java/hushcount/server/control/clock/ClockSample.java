@@ -16,6 +16,8 @@ record ClockSample(long wallLead, long guardedLead, Standing standing, long atMi
     enum Standing {
         /** No group has agreed on it yet. */
         NEW,
+        /** The same, but the machine's time daemon says that it has set the clock. */
+        SYNCHRONIZED,
         /** A group has, and it has run on without a leap. */
         BACKED,
         LAPSED

@@ -1,5 +1,6 @@
 package hushcount.server.control.clock;
 
+import java.util.function.BooleanSupplier;
 import hushcount.server.control.clock.ClockSample.Standing;
 import java.time.Duration;
 import java.util.Collection;
@@ -20,8 +21,10 @@ final class LeapGuard {
     private long leaptAtMillis;
     private boolean leapt;
     private Standing standing = Standing.NEW;
+    private final BooleanSupplier isSynchronized;
 
-    LeapGuard(long wallMillis, long steadyMillis) {
+    LeapGuard(long wallMillis, long steadyMillis, BooleanSupplier isSynchronized) {
+        this.isSynchronized = isSynchronized;
         lead = wallMillis - steadyMillis;
         lastWallLead = lead;
     }
@@ -43,7 +46,8 @@ final class LeapGuard {
             }
             lead = wallLead;
         }
-        return new ClockSample(wallLead, lead, standing, steadyMillis, Long.MIN_VALUE);
+        Standing shown = standing == Standing.NEW && isSynchronized.getAsBoolean() ? Standing.SYNCHRONIZED : standing;
+        return new ClockSample(wallLead, lead, shown, steadyMillis, Long.MIN_VALUE);
     }
 
     /** Whether the wall clock has leapt, be that left out or not. */

@@ -1,5 +1,6 @@
 package hushcount.server.control.clock;
 
+import java.util.function.BooleanSupplier;
 import hushcount.env.Clock;
 import hushcount.server.control.clock.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
@@ -24,11 +25,11 @@ import java.util.function.ToLongFunction;
 /**
  * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is
  * dated to its arrival, so it is never ahead of that peer's clock. Nodes that start with their clocks far ahead cannot outvote
- * one that has kept the group's time meanwhile.
+ * one that has kept the group's time meanwhile. Nor can clocks that no time daemon has set outvote one that is set.
  */
 public final class SampledClock implements ClusterClock {
     private static final Duration REFRESH = Duration.ofSeconds(1);
-    private static final List<Standing> STANDING_CODES = List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED);
+    private static final List<Standing> STANDING_CODES = List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED, Standing.SYNCHRONIZED);
 
     private final Peers peers;
     private final Clock machine;
@@ -37,10 +38,11 @@ public final class SampledClock implements ClusterClock {
     private final Map<String, Long> firstAskedAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtMillis = new ConcurrentHashMap<>();
 
-    public SampledClock(Clock machine, Peers peers) {
+    /** @param isSynchronized whether a time daemon has set the machine's clock */
+    public SampledClock(Clock machine, BooleanSupplier isSynchronized, Peers peers) {
         this.peers = peers;
         this.machine = machine;
-        leaps = new LeapGuard(machine.currentTimeMillis(), steadyMillis());
+        leaps = new LeapGuard(machine.currentTimeMillis(), steadyMillis(), isSynchronized);
         peers.register(PeerMethod.CLOCK, _ -> CompletableFuture.completedFuture(encode(own())));
     }
 
@@ -54,10 +56,10 @@ public final class SampledClock implements ClusterClock {
         List<ClockSample> group = samplesOf(nodes, own);
         OptionalLong kept = keptLead(nodes, own);
         int last = group.size() - majorityOf(nodes);
-        if (last < 0 || (kept.isEmpty() && own.standing() == Standing.NEW && awaitsFirstAnswer(nodes))) {
+        if (last < 0 || (kept.isEmpty() && isNew(own) && awaitsFirstAnswer(nodes))) {
             return OptionalLong.empty();
         }
-        long lead = sorted(group, sample -> countedLead(sample, kept))[last];
+        long lead = countedLeads(group, kept)[last];
         if (showing(lead, group) >= majorityOf(nodes)) {
             // The lower of two may be one slow clock's time, which must not become the time to keep.
             leaps.noteAgreed(lead);
@@ -77,7 +79,7 @@ public final class SampledClock implements ClusterClock {
             return RealTime.UNKNOWN;
         }
         OptionalLong kept = keptLead(nodes, own);
-        long reached = sorted(group, sample -> countedLead(sample, kept))[group.size() - majority];
+        long reached = countedLeads(group, kept)[group.size() - majority];
         long notPassed = Math.max(reached, sorted(group, ClockSample::wallLead)[majority - 1]);
         RealTime lead = kept.isPresent()
                 ? RealTime.at(Math.clamp(kept.getAsLong(), reached, notPassed))
@@ -146,11 +148,21 @@ public final class SampledClock implements ClusterClock {
         return group.stream().mapToLong(leadOf).sorted().toArray();
     }
 
-    private static long countedLead(ClockSample sample, OptionalLong kept) {
-        long lead = sample.guardedLead();
-        return sample.standing() == Standing.NEW && lead - kept.orElse(lead) > LeapGuard.LEAP_MILLIS
-                ? kept.getAsLong()
-                : lead;
+    /** In ascending order. A node that has just started counts only as far as better clocks bear it out. */
+    private static long[] countedLeads(List<ClockSample> group, OptionalLong kept) {
+        OptionalLong set = group.stream()
+                .filter(sample -> sample.standing() == Standing.SYNCHRONIZED)
+                .mapToLong(ClockSample::guardedLead)
+                .max();
+        return sorted(group, sample -> {
+            long lead = sample.guardedLead();
+            long better = kept.orElse(set.orElse(lead));
+            return isNew(sample) && lead - better > LeapGuard.LEAP_MILLIS ? better : lead;
+        });
+    }
+
+    private static boolean isNew(ClockSample sample) {
+        return sample.standing() == Standing.NEW || sample.standing() == Standing.SYNCHRONIZED;
     }
 
     /** The node that has not answered yet may be the one that has kept the time. */

@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import hushcount.server.peer.AddressBook;
 import hushcount.formats.Json;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.placement.Placements;
@@ -56,7 +57,7 @@ public final class RosterKeeper {
     private final Path file;
     private final Peers peers;
     private final List<NodeAddress> seeds;
-    private final BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook;
+    private final AddressBook addressBook;
     private final Set<String> answered = ConcurrentHashMap.newKeySet();
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Cells> current;
@@ -68,9 +69,8 @@ public final class RosterKeeper {
     private long savedVersion;
     private int nextOther;
 
-    /** The address book is told the roster's nodes, and the others that this one may need to ask for a newer roster. */
     public RosterKeeper(
-            NodeConfig config, Path file, Peers peers, BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook)
+            NodeConfig config, Path file, Peers peers, AddressBook addressBook)
             throws IOException {
         this.file = file;
         this.peers = peers;
@@ -106,8 +106,7 @@ public final class RosterKeeper {
                     + String.join(", ", old.controller().holders()));
         }
         // Higher than any roster that the lost members made after this node last heard from them.
-        Roster alone = new Roster(
-                old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)), old.cells(), old.removed());
+        Roster alone = old.withNodes(old.nodes(), Placement.on(List.of(self))).withVersion(old.version() + (1L << 31));
         AtomicFile.write(orderFile(file), ORDER_FORMAT, Json.write(alone.version()));
         AtomicFile.write(file, FORMAT, Json.write(alone));
     }
@@ -285,7 +284,7 @@ public final class RosterKeeper {
     }
 
     private void announce(Roster roster) {
-        addressBook.accept(roster.nodes(), outsiders(roster));
+        addressBook.know(roster.nodes(), outsiders(roster), roster.certifiedFrom());
     }
 
     /** The seeds that may be newer than a roster. One that names this node is not older, so a seed it lacks was removed. */

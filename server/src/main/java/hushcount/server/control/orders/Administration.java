@@ -67,6 +67,7 @@ public record Administration(
             case AdminRequest.SetClock(Instant now) -> setClock(now);
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
+            case AdminRequest.RetireCertificates(String node, Instant before) -> retireCertificates(node, before);
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
@@ -133,7 +134,8 @@ public record Administration(
                         next.policy().revokedTokens().contains(order.caller()),
                         next.progress().halted(),
                         backup.renamedIn(next),
-                        backup.returnedIn(next)));
+                        backup.returnedIn(next),
+                        backup.revokedCertificatesIn(next)));
     }
 
     private Decision setClock(Instant now) {
@@ -173,14 +175,11 @@ public record Administration(
             }
         }
         Roster roster = CellPlanner.arrange(
-                        new Roster(
-                                old.roster().version() + 1,
-                                plus(old.roster().nodes(), node),
-                                old.roster().controller(),
-                                old.roster().cells()),
-                        old.ledgers(),
-                        state.policy().settings())
-                .withRemoved(old.roster().removed());
+                old.roster()
+                        .withNodes(plus(old.roster().nodes(), node), old.roster().controller())
+                        .withVersion(old.roster().version() + 1),
+                old.ledgers(),
+                state.policy().settings());
 
         return new Decision(
                 state.with(old.with(roster)),
@@ -205,6 +204,17 @@ public record Administration(
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
         return new Decision(state.with(old.withMoreDraining(List.of(node))), "drain " + node, Map.of("draining", node));
+    }
+
+    private Decision retireCertificates(String node, Instant before) {
+        Roster roster = state.topology().roster();
+        Map<String, String> answer = Map.of("retired", node);
+        if (roster.node(node).isEmpty()
+                || !before.isAfter(roster.certifiedFrom().getOrDefault(node, Instant.MIN))) {
+            return unchanged(answer);
+        }
+        Roster next = roster.withCertifiedFrom(node, before).withVersion(roster.version() + 1);
+        return new Decision(state.with(state.topology().with(next)), "retire-certificates " + node, answer);
     }
 
     private Decision giveUp(String node) {

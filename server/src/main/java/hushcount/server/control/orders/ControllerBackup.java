@@ -165,7 +165,7 @@ public record ControllerBackup(
 
     /**
      * A removed node is a member again after a rollback, or if the cluster is created anew with it. The cluster runs on it, so it
-     * cannot be refused at once. It is drained if enough nodes stay for every copy, and else waits to be replaced.
+     * cannot go at once, and only its old certificates do. It is drained if enough nodes stay for every copy, and else waits to be replaced.
      */
     private Policy withReturnedNodesRevoked(Policy policy, Roster roster) {
         List<String> returned = roster.nodes().stream()
@@ -189,6 +189,15 @@ public record ControllerBackup(
                         state.policy().revokedMembers().stream(),
                         state.policy().draining().stream()
                                 .filter(node -> removedNodes.contains(node) && !state.isGivenUp(node)))
+                .toList();
+    }
+
+    /** Those of them whose old certificates still work. */
+    List<NodeAddress> revokedCertificatesIn(ControllerState state) {
+        Roster roster = state.topology().roster();
+        return returnedIn(state).stream()
+                .filter(node -> !roster.certifiedFrom().containsKey(node))
+                .flatMap(node -> roster.node(node).stream())
                 .toList();
     }
 

@@ -44,8 +44,7 @@ public final class CellPlanner {
 
     /** The same roster, with cells that fit its nodes. A split keeps the copies of most of these ledgers together. */
     public static Roster arrange(Roster roster, List<LedgerShard> ledgers, Settings settings) {
-        return new Roster(
-                roster.version(), roster.nodes(), roster.controller(), new CellPlanner(roster, settings).plan(ledgers));
+        return roster.withCells(new CellPlanner(roster, settings).plan(ledgers));
     }
 
     private static int bestSize(Roster roster) {

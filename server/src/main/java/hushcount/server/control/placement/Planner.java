@@ -103,11 +103,7 @@ public final class Planner {
                 .toList();
         Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
         Roster arranged = CellPlanner.arrange(
-                        new Roster(
-                                old.roster().version(),
-                                nodes,
-                                controller,
-                                old.roster().cells()),
+old.roster().withNodes(nodes, controller),
                         ledgers,
                         policy.settings())
                 .withRemoved(remaining.removed());

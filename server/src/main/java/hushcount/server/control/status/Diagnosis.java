@@ -227,7 +227,10 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private Stream<String> revokedMembers() {
         return state.policy().revokedMembers().stream()
                 .map(node -> node
-                        + " had been removed, and its certificate works until it has left again; run `hushcount admin replace "
+                        + (state.topology().roster().certifiedFrom().containsKey(node)
+                                ? " had been removed, and the cluster needs it until another node takes its place"
+                                : " had been removed, and its certificate works until `hushcount admin restore` has run to its end")
+                        + "; run `hushcount admin replace "
                         + node + " HOST`");
     }
 

@@ -72,8 +72,7 @@ public final class FoundingPermit {
             if (named == null) {
                 return Instant.MAX;
             }
-            return named.equals(FileIdentity.of(file))
-                            && FileIdentity.of(folder).equals(content.folder())
+            return named.identifies(file) && content.folder() != null && content.folder().identifies(folder)
                     ? named.birth().plus(LIFE)
                     : Instant.MIN;
         } catch (DamagedFileException e) {

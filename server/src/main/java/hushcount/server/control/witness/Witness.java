@@ -164,14 +164,16 @@ public final class Witness {
             if (format.equals(WITHOUT_IDENTITY)) {
                 // Data with a mark has had a witness with an identity, so this one is older.
                 int minute = Json.read(bytes, Integer.class);
-                write(new Answer(minute, minute > 0 && !Files.exists(mark), Generations.NONE), false);
+                boolean original = minute > 0 && !Files.exists(mark) && !FileIdentity.looksCopied(file);
+                write(new Answer(minute, original, Generations.NONE), false);
                 return;
             }
             Content content = Json.read(bytes, Content.class);
             lineage = content.lineage();
             // Earlier releases gave every new witness an identity, whether or not it followed anything.
+            FileIdentity recorded = content.identity();
             boolean original =
-                    FileIdentity.of(file).equals(content.identity()) && (content.minute() > 0 || !lineage.isEmpty());
+                    recorded != null && recorded.identifies(file) && (content.minute() > 0 || !lineage.isEmpty());
             if (original && !Files.exists(mark)) {
                 mark();
             }
@@ -183,6 +185,8 @@ public final class Witness {
             if (vouches() && !marked.equals(markFor(mark))) {
                 // The data was copied here, and its original must not pass for it again.
                 write(state, true);
+            } else if (vouches() && recorded != null && recorded.lacksVolumeOf(file)) {
+                write(state, false);
             }
         } catch (DamagedFileException e) {
             if (e instanceof UnreadableFileException
@@ -216,7 +220,7 @@ public final class Witness {
     }
 
     private static String nameOf(FileIdentity identity) {
-        return identity.inode() + "@" + identity.birth();
+        return identity.inode() + "@" + identity.birth() + (identity.volume() == null ? "" : "@" + identity.volume());
     }
 
     private void mark() throws IOException {

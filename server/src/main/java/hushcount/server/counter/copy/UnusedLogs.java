@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.server.store.DiskSpace;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.store.Directories;
@@ -61,7 +62,7 @@ final class UnusedLogs {
         if (!lacksRelease || Files.size(directory.log(day)) == bytes) {
             return false;
         }
-        if (Files.getFileStore(directory.root()).getUsableSpace() < 2 * bytes) {
+        if (new DiskSpace(directory.root()).usableBytes() < 2 * bytes) {
             throw new IOException("its disk has no room to set " + directory.log(day) + " aside");
         }
         Path draft = directory.scratch("part");

@@ -44,6 +44,9 @@ public final class Proposer {
 
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A leader looks at its work four times a second, and one that stalls for this long has as a rule been replaced. */
+    private static final long LONGEST_GAP_MILLIS = 5_000;
+
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
 
     /**
@@ -76,6 +79,7 @@ public final class Proposer {
     private volatile boolean tagIsSpent = true;
 
     private long tag;
+    private long ledAtMillis;
     /** When it was last idle, or gave a verdict promptly. */
     private volatile long easeNanos;
 
@@ -108,6 +112,7 @@ public final class Proposer {
     /** Proposes what is due, and returns the nanoseconds until more is. */
     public long lead(Standing committed, Orders orders) {
         long now = env.nanoTime();
+        spendTagAfterGap();
         answerAll(backlog.takeArrivedBefore(now - PATIENCE_NANOS), BUSY);
         if (backlog.bytes() == 0 && inFlight.get() == 0) {
             easeNanos = now;
@@ -180,10 +185,20 @@ public final class Proposer {
                 : waiting > 0 && inFlight.get() == 0 && pace.untilNext(now) <= 0;
     }
 
+    /** A machine that resumes from an image of its memory has the tag of a history that went on. Only its clock can show that. */
+    private void spendTagAfterGap() {
+        long wallMillis = env.currentTimeMillis();
+        if (Math.abs(wallMillis - ledAtMillis) > LONGEST_GAP_MILLIS) {
+            tagIsSpent = true;
+        }
+        ledAtMillis = wallMillis;
+    }
+
     private Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
         if (tagIsSpent) {
             tagIsSpent = false;
-            tag = env.secureRandom().nextLong();
+            // Two machines that resume from one image of memory may draw the same number, but not at the same time.
+            tag = env.secureRandom().nextLong() ^ env.currentTimeMillis();
         }
         return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, OptionalLong.of(tag));
     }

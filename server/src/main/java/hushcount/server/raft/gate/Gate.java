@@ -1,5 +1,6 @@
 package hushcount.server.raft.gate;
 
+import hushcount.server.raft.Continuity;
 import hushcount.env.Clock;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.ReplicaFiles;
@@ -97,6 +98,10 @@ public final class Gate {
     private volatile long firstFloorIndex = Long.MAX_VALUE;
     private volatile boolean adopted;
     private final AtomicBoolean adoptionIsDue = new AtomicBoolean();
+    /** Whether a run has read the mark, and the gate has been moved since. */
+    private volatile boolean knowsMark;
+
+    private volatile boolean announcing;
     private long heardOfSelf;
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
@@ -213,6 +218,16 @@ public final class Gate {
         return firstFloorIndex;
     }
 
+    public Continuity continuity() {
+        // In this order, since a survey retires the files before it sets a floor, and they get a new number before a new mark.
+        boolean surveyed = knowsMark && floor != null;
+        if (files.markState() != IntactMark.State.INTACT) {
+            return knowsMark ? new Continuity.Broken() : new Continuity.Unchecked();
+        }
+        long succession = files.successions().of(self);
+        return surveyed && !announcing ? new Continuity.Confirmed(succession) : new Continuity.Unchecked();
+    }
+
     /** See {@code Replica.adoptCopy}. */
     public void adoptCopy() {
         adopted = true;
@@ -233,6 +248,7 @@ public final class Gate {
     /** Returns whether the gate has opened just now. Blocks. */
     public boolean advance(Supplier<ReplicaStanding> own, Supplier<TermIndex> synced, GroupView view)
             throws IOException {
+        knowsMark = true;
         followAdoption(view);
         if (open) {
             return false;
@@ -268,12 +284,14 @@ public final class Gate {
         }
         if (files.markState() == IntactMark.State.INTACT) {
             files.markIntact();
+            announcing = false;
             return;
         }
         // The clock outbids a number that only a silent member knows.
         long number = Math.max(
                 clock.currentTimeMillis(),
                 Math.max(heardOfSelf, files.successions().of(self)) + 1);
+        announcing = true;
         files.learn(Successions.one(self, number));
         files.markIntact();
         view.members().stream()
@@ -281,6 +299,7 @@ public final class Gate {
                 .map(node -> herald.announce(node, number).handle((_, _) -> true))
                 .toList()
                 .forEach(CompletableFuture::join);
+        announcing = false;
     }
 
     public boolean reachesFloor(TermIndex synced) {
@@ -293,7 +312,9 @@ public final class Gate {
         boolean votesMayCount =
                 clock.nanoTime() - startedNanos < tuning.voteTimeout().toNanos();
         Map<String, ReplicaStanding> answers = survey(own.get(), view, 0, this::askByEveryWay);
-        var outcome = FloorRule.assess(self, answers, view, dead);
+        var outcome = adopted
+                ? FloorRule.assessAdopted(self, answers, view, dead)
+                : FloorRule.assess(self, answers, view, dead);
         if (allowsCopies && floor == null && outcome instanceof FloorRule.Waiting) {
             var onCopies = FloorRule.assessTrustingCopies(self, answers, view, dead);
             floorIsFromCopies = onCopies.isPresent();

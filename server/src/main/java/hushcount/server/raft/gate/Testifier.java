@@ -48,7 +48,7 @@ public final class Testifier {
     /**
      * Until the next run it votes for nobody and acknowledges nothing, so this bounds what it has, whatever becomes of its disk.
      *
-     * @param acknowledged no later entry was synced, and none changes the voters
+     * @param acknowledged no later entry was acknowledged, and none changes the voters
      */
     public void runEnded(ReplicaStanding reached, TermIndex acknowledged) {
         stopped = reached.stoppedAt(acknowledged);

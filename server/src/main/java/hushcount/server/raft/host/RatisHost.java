@@ -139,6 +139,13 @@ public final class RatisHost implements RaftHost {
     }
 
     @Override
+    public synchronized void noteNeverJoined(long groupId) throws IOException {
+        if (!replicas.containsKey(groupId)) {
+            files(new GroupLink(peers, groupId, tuning)).markUnborn();
+        }
+    }
+
+    @Override
     public void stop(long groupId) {
         RatisReplica replica = replicas.get(groupId);
         if (replica != null) {

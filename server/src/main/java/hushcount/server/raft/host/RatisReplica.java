@@ -1,5 +1,6 @@
 package hushcount.server.raft.host;
 
+import hushcount.server.raft.Continuity;
 import hushcount.env.Environment;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
@@ -156,6 +157,11 @@ final class RatisReplica implements Replica {
     @Override
     public boolean restsOnCopies() {
         return parts.gate().restsOnCopies();
+    }
+
+    @Override
+    public Continuity continuity() {
+        return parts.gate().continuity();
     }
 
     @Override

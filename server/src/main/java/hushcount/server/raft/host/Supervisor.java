@@ -306,7 +306,7 @@ final class Supervisor {
             run = null;
             ReplicaStanding reached = stopping.stop();
             parts.gate().close(reached);
-            testifier.runEnded(reached, stopping.log().lastWithoutUnsyncedProposals());
+            testifier.runEnded(reached, stopping.lastAcknowledged());
         }
     }
 

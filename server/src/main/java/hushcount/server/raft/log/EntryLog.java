@@ -105,13 +105,19 @@ public final class EntryLog extends RaftLogBase {
         return last == null ? null : last.header.getTermIndex();
     }
 
-    /** The end of the log, less the proposals that were not synced, and so never acknowledged. Works after it is closed. */
-    public TermIndex lastWithoutUnsyncedProposals() {
+    /**
+     * For a run that has ended: its last entry, leaving out the proposals that it cannot have acknowledged to anyone. Those are the ones
+     * that it has not synced, and the ones that it made as the leader of that term and did not commit. A later leader can commit
+     * those only with a later entry, which other members then hold.
+     */
+    public TermIndex lastAcknowledged(long ledTerm) {
         long synced = index.syncedIndex();
-        return index.between(synced, index.next()).reversed().stream()
-                .filter(slot ->
-                        slot.header.getIndex() == synced || slot.header.getLogEntryBodyCase() != STATEMACHINELOGENTRY)
-                .map(slot -> slot.header.getTermIndex())
+        long committed = getLastCommittedIndex();
+        return index.between(Math.min(synced, committed), index.next()).reversed().stream()
+                .map(slot -> slot.header)
+                .filter(entry -> entry.getLogEntryBodyCase() != STATEMACHINELOGENTRY
+                        || (entry.getIndex() <= synced && (entry.getTerm() != ledTerm || entry.getIndex() <= committed)))
+                .map(LogEntryHeader::getTermIndex)
                 .findFirst()
                 .orElse(replicaFiles.snapshotLabel().position());
     }

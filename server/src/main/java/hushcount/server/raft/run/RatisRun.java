@@ -61,6 +61,8 @@ public final class RatisRun implements MachineDriver.Run {
     private final Signal loaderMayGoOn = new Signal(Environment.SYSTEM);
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
+    /** The last term in which this run was the leader. */
+    private volatile long ledTerm = -1;
 
     public RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
@@ -109,6 +111,10 @@ public final class RatisRun implements MachineDriver.Run {
 
     @Override
     public void elected() {
+        long term = term();
+        if (division.getInfo().isLeader() && term() == term) {
+            ledTerm = term;
+        }
         parts.pool().execute(this::passOnLead);
     }
 
@@ -359,6 +365,11 @@ public final class RatisRun implements MachineDriver.Run {
             LOGGER.warn("Group {} did not close cleanly", link.groupId(), e);
         }
         return reached;
+    }
+
+    /** After {@link #stop}. See {@link EntryLog#lastAcknowledged}. */
+    public TermIndex lastAcknowledged() {
+        return log.lastAcknowledged(ledTerm);
     }
 
     private void awaitBriefly(BooleanSupplier condition) throws InterruptedException {

@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import hushcount.server.store.DiskSpace;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
@@ -186,7 +187,11 @@ public final class Snapshotter {
     }
 
     private long usableBytes() {
-        return files.directory().toFile().getUsableSpace();
+        try {
+            return new DiskSpace(files.directory()).usableBytes();
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     private void purgeWhatIsDue(EntryLog log) throws IOException {

@@ -59,8 +59,7 @@ public final class FloorRule {
         }
         if (!members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))
                 || mayBeRetiredPair(view, answers)) {
-            return new Waiting("too few copies are intact to be sure that nothing acknowledged is lost; intact: "
-                    + nodesThat(ReplicaStanding::intact, answers) + aboutCopies(answers));
+            return tooFewIntact(answers);
         }
         List<String> leftOut = view.members().stream()
                 .filter(id -> !members.all().contains(id) && !answers.containsKey(id) && !dead.contains(id))
@@ -72,6 +71,16 @@ public final class FloorRule {
         boolean leaderHeard = !nodesThat(answer -> answer.leader() && answer.term() == term, answers)
                 .isEmpty();
         return leaderHeard || allVotersAnswer(answers) ? floor : new Unfenced(floor);
+    }
+
+    /**
+     * The same after the operator's word that the folders were moved. Folders that were moved during a split cannot show that they
+     * never ran its child, so there the word stands in for their marks.
+     */
+    public static Outcome assessAdopted(String self, Map<String, ReplicaStanding> answers, GroupView view, Set<String> dead) {
+        ReplicaStanding newest = ReplicaStanding.newest(answers.values());
+        boolean onlySeeded = newest.members().equals(Membership.NONE) && !newest.last().equals(ReplicaStanding.NOTHING);
+        return assess(self, answers, onlySeeded ? new GroupView(view.members(), true) : view, dead);
     }
 
     /** The outcome if copied folders were their originals; empty unless it is a floor, to which every voter has had its say. */
@@ -142,9 +151,18 @@ public final class FloorRule {
         }
         boolean seeded = !floor.last().equals(ReplicaStanding.NOTHING);
         boolean lostLog = answers.values().stream().anyMatch(answer -> answer.term() > 0 && !answer.intact());
-        return (seeded || view.mayStartEmpty()) && !lostLog
+        if (!(seeded || view.mayStartEmpty()) || lostLog) {
+            return new Waiting("no member holds the group's state");
+        }
+        // A seed outlasts the group's birth, and a parent's replay makes it again. The members without a mark may have run.
+        return view.mayStartEmpty() || members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))
                 ? new Birth(floor)
-                : new Waiting("no member holds the group's state");
+                : tooFewIntact(answers);
+    }
+
+    private static Waiting tooFewIntact(Map<String, ReplicaStanding> answers) {
+        return new Waiting("too few copies are intact to be sure that nothing acknowledged is lost; intact: "
+                + nodesThat(ReplicaStanding::intact, answers) + aboutCopies(answers));
     }
 
     public static Set<String> nodesThat(Predicate<ReplicaStanding> test, Map<String, ReplicaStanding> answers) {

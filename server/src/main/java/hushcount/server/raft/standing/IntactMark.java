@@ -77,7 +77,11 @@ public final class IntactMark {
             state = State.ABSENT;
             syncedEntries = Math.max(0, entries);
             if (entries >= 0) {
-                state = read() ? State.INTACT : State.COPY;
+                Optional<FileIdentity> original = read();
+                state = original.isPresent() ? State.INTACT : State.COPY;
+                if (original.isPresent() && original.get().lacksVolumeOf(file())) {
+                    write();
+                }
             } else if (Files.exists(directory.resolve(NAME))) {
                 write();
             }
@@ -164,17 +168,18 @@ public final class IntactMark {
         return false;
     }
 
-    /** Returns whether the file is the one that was written, and is not retired. */
-    private boolean read() throws IOException {
+    /** Returns its identity if the file is the one that was written, and is not retired. */
+    private Optional<FileIdentity> read() throws IOException {
         try {
             Content content = Json.read(AtomicFile.read(file(), FORMAT), Content.class);
             successions = content.successions();
-            return FileIdentity.of(file()).equals(content.identity());
+            FileIdentity recorded = content.identity();
+            return recorded != null && recorded.identifies(file()) ? Optional.of(recorded) : Optional.empty();
         } catch (UnreadableFileException e) {
             failedRead = e;
-            return false;
+            return Optional.empty();
         } catch (DamagedFileException e) {
-            return false;
+            return Optional.empty();
         }
     }
 

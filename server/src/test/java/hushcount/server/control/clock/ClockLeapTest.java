@@ -2,6 +2,8 @@ package hushcount.server.control.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import java.util.HashSet;
 import hushcount.env.Clock;
 import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
@@ -22,6 +24,7 @@ class ClockLeapTest {
     private static final List<String> GROUP = List.of("a", "b", "c");
 
     private final Map<String, Machine> machines = new HashMap<>();
+    private final Set<String> setByDaemon = new HashSet<>();
     private long elapsedMillis;
 
     ClockLeapTest() {
@@ -177,6 +180,22 @@ class ClockLeapTest {
         assertAllAgreeOn(0);
     }
 
+    @Test
+    void twoClocksThatStartAheadAndWereNeverSetDoNotOutvoteOneThatWas() {
+        setByDaemon.add("c");
+        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? 0 : DAY)));
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void oneSlowClockAmongThoseThatWereSetHoldsNobodyBack() {
+        setByDaemon.addAll(List.of("a", "c"));
+        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? 0 : DAY)));
+        letTimePass();
+        assertAllAgreeOn(DAY);
+    }
+
     /** Its nodes see exactly what those of {@link #aClockThatStartsSlowHoldsNobodyBack} do, a day later. */
     @Test
     @KnownBug(ids = "L28", shownBy = "the time on the node whose clock is right")
@@ -268,7 +287,7 @@ class ClockLeapTest {
         Machine(String id, long errorMillis) {
             this.id = id;
             this.errorMillis = errorMillis;
-            clock = new SampledClock(this, this);
+            clock = new SampledClock(this, () -> setByDaemon.contains(self()), this);
         }
 
         @Override

@@ -36,7 +36,7 @@ class LeaderCallerTest {
         network.cut((from, to) -> !from.equals("n5") && !to.equals("n5"));
         Peers self = peers.getLast();
         LeaderCaller caller = new LeaderCaller(
-                Environment.SYSTEM, self, new RosterKeeper(config, dir.resolve("roster"), self, (_, _) -> {}));
+                Environment.SYSTEM, self, new RosterKeeper(config, dir.resolve("roster"), self, (_, _, _) -> {}));
 
         assertThat(IntStream.range(0, 5)
                         .anyMatch(

@@ -52,7 +52,7 @@ class RosterKeeperTest implements Peers {
     private RosterKeeper keeper(List<NodeAddress> firstNodes) throws IOException {
         Genesis genesis = Genesis.create(firstNodes, Settings.DEFAULT, List.of(), null);
         return new RosterKeeper(
-                new NodeConfig(self, nodes, false, genesis), directory.resolve("roster"), this, (_, _) -> {});
+                new NodeConfig(self, nodes, false, genesis), directory.resolve("roster"), this, (_, _, _) -> {});
     }
 
     @Override

@@ -136,7 +136,7 @@ class RosterOffersTest {
                 new NodeConfig(node, genesis.nodes(), false, genesis),
                 Files.createDirectories(directory.resolve(node.id())).resolve("roster"),
                 new DirectPeers(node.id(), handlers),
-                (_, _) -> {});
+                (_, _, _) -> {});
     }
 
     private record DirectPeers(String self, Map<String, RpcHandler.WithToken> handlers) implements Peers {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
@@ -391,7 +390,6 @@ class ControllerBackupTest {
     }
 
     @Test
-    @KnownBug(ids = "S40", shownBy = "the ids whose certificates work")
     void aReplacedFirstNodeIsRefusedFromTheRestoreOn() {
         ControllerState first = cluster.state;
         replaceFirstNode(3);
@@ -399,11 +397,15 @@ class ControllerBackupTest {
         ControllerBackup backup = backUp();
         cluster.state = first;
         restore(backup);
-        cluster.settle();
-        assertThat(cluster.state.topology().roster().nodes())
+        assertThat(backup.revokedCertificatesIn(cluster.state))
                 .map(NodeAddress::id)
-                .as("the ids whose certificates work")
-                .doesNotContain("n1");
+                .containsExactly("n1");
+
+        cluster.order(new AdminRequest.RetireCertificates("n1", PaperCluster.START));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(5, 0)));
+        cluster.settle();
+        assertThat(cluster.state.topology().roster().certifiedFrom()).isEqualTo(Map.of("n1", PaperCluster.START));
+        assertThat(backup.revokedCertificatesIn(cluster.state)).isEmpty();
     }
 
     private void replaceFirstNode(int newcomer) {

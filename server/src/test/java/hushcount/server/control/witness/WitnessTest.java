@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.nio.file.attribute.FileTime;
 import hushcount.formats.Json;
 import hushcount.server.control.witness.Witness.Adopt;
 import hushcount.server.control.witness.Witness.Answer;
@@ -154,6 +156,14 @@ class WitnessTest {
         Files.move(Files.copy(node.witness(), saved), node.witness(), REPLACE_EXISTING);
         assertAbstains(restartAndRecord(0), 7);
         Files.write(node.witness(), formatOne);
+        assertAbstains(restartAndRecord(0), 7);
+    }
+
+    @Test
+    void aCopyOfFormatOneThatKeptItsTimesDoesNotVouch() throws IOException {
+        AtomicFile.write(saved, new FileFormat("HCWT", 1), Json.write(7));
+        Files.setLastModifiedTime(saved, FileTime.from(Instant.now().minusSeconds(60)));
+        Files.copy(saved, node.witness(), COPY_ATTRIBUTES);
         assertAbstains(restartAndRecord(0), 7);
     }
 

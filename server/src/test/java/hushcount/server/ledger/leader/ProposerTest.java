@@ -39,7 +39,8 @@ class ProposerTest {
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
-    private final Proposer proposer = new Proposer(Environment.SYSTEM, replicaThatNeverCommits(), () -> {});
+    private long wallMillis = T0;
+    private final Proposer proposer = new Proposer(withStagedWallClock(), replicaThatNeverCommits(), () -> {});
 
     @Test
     void aLonePartGoesAtOnceAndThoseBehindItMerge() {
@@ -124,6 +125,16 @@ class ProposerTest {
     }
 
     @Test
+    void aLeaderThatResumesFromAnImageOfItsMemoryDrawsANewTag() {
+        lead(T0 + Minutes.MILLIS);
+        answers.getLast().complete(new byte[0]);
+        wallMillis += 10 * Minutes.MILLIS;
+        lead(T0 + 2 * Minutes.MILLIS);
+
+        assertThat(entries).map(Entry::tag).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
     void oneListenersFloodLeavesRoomForEveryoneElse() {
         Backlog backlog = new Backlog();
         EventBatch flood = batch(10_000, _ -> 0);
@@ -165,6 +176,15 @@ class ProposerTest {
         assertThat(pace.untilNext(Pace.GAP_NANOS)).isEqualTo(Pace.GAP_NANOS);
         pace.sent(2 * Pace.GAP_NANOS, 1, Pace.GAP_NANOS);
         assertThat(pace.untilNext(2 * Pace.GAP_NANOS)).isNegative();
+    }
+
+    private Environment withStagedWallClock() {
+        return (Environment) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("currentTimeMillis")
+                        ? wallMillis
+                        : method.invoke(Environment.SYSTEM, arguments));
     }
 
     private void lead(long timeMillis) {

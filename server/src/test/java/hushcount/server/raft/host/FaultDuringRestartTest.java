@@ -4,7 +4,6 @@ import static hushcount.server.raft.host.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.ReplicaStatus;
@@ -126,7 +125,6 @@ class FaultDuringRestartTest {
     }
 
     @Test
-    @KnownBug(ids = "H37", shownBy = LED, byChance = true)
     void theyDoSoIfOnlyTheFailingDiskHasTheNewestEntry() throws IOException {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();

@@ -188,6 +188,7 @@ public class ReplicationTest extends RaftContract {
     void oneSeededMemberStartsTheGroup() throws IOException {
         try (var group = new TestGroup(rig, "a", "b", "c")) {
             group.mayStartEmpty = false;
+            group.neverTookPart.addAll(List.of("a", "c"));
             group.startAll();
             seed(group, "b", List.of(-1L, -2L));
             group.assertNothingLost();

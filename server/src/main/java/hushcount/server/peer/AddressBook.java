@@ -1,0 +1,16 @@
+package hushcount.server.peer;
+
+import java.util.Map;
+import java.time.Instant;
+import hushcount.server.identity.NodeAddress;
+import java.util.List;
+
+/** Learns whom a node serves, and whom it can call. */
+public interface AddressBook {
+    /**
+     * @param members exactly these are served from now on
+     * @param others are only called, since they may know a newer roster
+     * @param certifiedFrom for some nodes, the time before which their certificates are refused, also on open connections
+     */
+    void know(List<NodeAddress> members, List<NodeAddress> others, Map<String, Instant> certifiedFrom);
+}
