@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -99,7 +99,7 @@ final class Expect {
                         reference.published(key, minute),
                         rising && !isHidden(key, since) ? reference.published(key, since) : 0,
                         rising && isHidden(key, since),
-                        Waypoints.of(day.day().landmarks(), Minutes.ofDay(minute), at -> shownAt(key, at))))
+                        Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
                 .toList();
     }
 

@@ -4,9 +4,9 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
-import hushcount.privacy.Waypoints;
+import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.noise.Publisher;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.query.CounterReader;
@@ -138,8 +138,7 @@ final class StagedCounters implements CounterReader {
                         count(publisher, key, minute),
                         since == null || isHidden(day, key, since) ? 0 : count(publisher, key, since),
                         since != null && isHidden(day, key, since),
-                        Waypoints.of(
-                                day.day().landmarks(), minute - midnight, at -> count(publisher, key, midnight + at))));
+                        Waypoints.of(minute - midnight, at -> count(publisher, key, midnight + at))));
     }
 
     @Override
