@@ -345,5 +345,6 @@ That message did leave out that an empty topic needs `--from`. It now says so, a
 The same reader looked for other dependence on order or speed, and found one: a case that waits only 10 s for Kafka could be the first to use transactions, whose log Kafka then has to create. The class now uses them once at its start.
 No second reader has checked these two additions.
 
-`ReplicationTest.oneSeededMemberStartsTheGroup` now tells the two members without the seed that they never took part. Unmarked, they are exactly [L106](bugs/L106.md)'s two emptied copies, which must stop the group. Its checks are the same.
+`ReplicationTest.oneSeededMemberStartsTheGroup` now tells the two members without the seed that they never took part. Unmarked, they are exactly [L106](bugs/L106.md)'s two emptied copies, which must stop the group. Its checks are the same. So it is with the lone member of `FailedReadsTest.aChildsFirstStateOutlastsFailedReads`.
+`LedgerServiceTest`'s case for a node that was down when a child was listed expected it to open the child without a mark. Since [H91](bugs/H91.md) it must not open the child at all until its parent is confirmed, and still has no mark.
 `ControllerBackupTest.aReplacedFirstNodeIsRefusedFromTheRestoreOn` demanded that the node leave the roster at once, which [S40](bugs/S40.md) had rejected. It now demands that its certificates be retired, and `TotalLossIT` that a holder of the old one is refused.

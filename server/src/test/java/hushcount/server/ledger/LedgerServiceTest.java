@@ -285,10 +285,10 @@ class LedgerServiceTest {
     }
 
     @Test
-    void onlyANodeThatRanBeforeAChildWasListedKnowsThatItHasNoPastInIt() throws IOException {
+    void aNodeThatRestartedClaimsNoChildUntilItsParentIsConfirmed() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
-            until(() -> ledgers.copy("a", 1).isPresent());
+            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::ready).isPresent());
             ledgers.stop("b");
             ledgers.stop("c");
             List<HashRange> halves = HashRange.ALL.split(2);
@@ -299,13 +299,14 @@ class LedgerServiceTest {
                     new LedgerShard(2, halves.getLast(), three, 1, 0, null));
             ledgers.start("b");
 
-            until(() -> Stream.of("a", "b")
-                    .allMatch(node -> ledgers.copy(node, 2)
-                            .map(copy -> copy.trouble())
+            until(() -> ledgers.copy("a", 2).isPresent()
+                    && ledgers.copy("b", 1)
+                            .map(LedgerCopy::trouble)
                             .filter("waiting to hear from c"::equals)
-                            .isPresent()));
+                            .isPresent());
             assertThat(ledgers.directoryOf("a").resolve("raft/2")).isDirectoryContaining("glob:**/intact-*");
-            assertThat(ledgers.directoryOf("b").resolve("raft/2")).isDirectoryNotContaining("glob:**/intact-*");
+            assertThat(ledgers.directoryOf("b").resolve("raft/2")).doesNotExist();
+            assertThat(ledgers.copy("b", 2)).isEmpty();
         }
     }
 

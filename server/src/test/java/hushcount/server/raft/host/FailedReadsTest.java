@@ -132,7 +132,9 @@ class FailedReadsTest {
             group.mayStartEmpty = false;
             Path prepared = Files.createDirectory(root.resolve("prepared"));
             NumberList.write(prepared, List.of(-1L));
-            new ReplicaFiles(group.disk("a").resolve("" + group.id), RaftGroupId.emptyGroupId()).takeSeed(prepared);
+            var files = new ReplicaFiles(group.disk("a").resolve("" + group.id), RaftGroupId.emptyGroupId());
+            files.takeSeed(prepared);
+            files.markUnborn();
             var reads = new FailedReads(root);
             strike(reads, group, "a", "\\.label");
             group.startAll().awaitProblem("a", "no member holds");
