@@ -197,8 +197,7 @@ public final class Proposer {
     private Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
         if (tagIsSpent) {
             tagIsSpent = false;
-            // Two machines that resume from one image of memory may draw the same number, but not at the same time.
-            tag = env.secureRandom().nextLong() ^ env.currentTimeMillis();
+            tag = env.secureRandom().nextLong();
         }
         return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, OptionalLong.of(tag));
     }
