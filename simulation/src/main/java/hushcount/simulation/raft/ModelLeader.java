@@ -1,5 +1,7 @@
 package hushcount.simulation.raft;
 
+import java.util.Objects;
+import java.util.Comparator;
 import hushcount.server.raft.BusyException;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
@@ -137,7 +139,8 @@ final class ModelLeader {
                 .filter(node -> followers.containsKey(node)
                         && isHeard(followers.get(node))
                         && followers.get(node).appliedIndex >= 0)
-                .findFirst()
+                // One whose disk hangs still answers, but never has the committed entries.
+                .min(Comparator.comparing(node -> Objects.requireNonNull(followers.get(node)).matchIndex < replica.commitIndex()))
                 .ifPresent(this::handOver);
     }
 
