@@ -337,7 +337,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:
@@ -346,7 +346,10 @@ paths:
               type: object
               properties:
                 now: {description: clock, $ref: "#/components/schemas/Time"}
-                node: {description: "add-node: its id, host, port and zone. drain and give-up: its id.", type: [object, string]}
+                node: {description: "add-node: its id, host, port and zone. drain, give-up and retire-certificates: its id.", type: [object, string]}
+                nodes: {description: "begin-maintenance and end-maintenance: their ids. To end-maintenance, none means all.", type: array, items: {type: string}}
+                length: {description: "begin-maintenance: how long the mark lasts, such as PT1H", type: string}
+                before: {description: "retire-certificates: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
                 proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}

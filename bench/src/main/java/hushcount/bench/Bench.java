@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
             ShuffleBenchmark.class,
             SimulateBenchmark.class,
             TallyCheck.class,
+            UpgradeBenchmark.class,
         })
 public final class Bench {
     private Bench() {}

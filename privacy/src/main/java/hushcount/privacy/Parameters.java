@@ -105,11 +105,9 @@ public record Parameters(
                 : Optional.empty();
     }
 
-    /** Stored settings under the newest rules, unless their budget is too small for those rules' further tallies. */
-    public Parameters upgraded() {
-        return Budget.canBeKept(epsilon, delta, caps, keys, estimation, RuleVersions.NEWEST)
-                ? withVersions(RuleVersions.NEWEST)
-                : this;
+    /** Stored settings under those rules, unless their budget is too small for those rules' further tallies. */
+    public Parameters upgradedTo(RuleVersions rules) {
+        return Budget.canBeKept(epsilon, delta, caps, keys, estimation, rules) ? withVersions(rules) : this;
     }
 
     /** The caps of the main key or of a rollup. */

@@ -168,8 +168,8 @@ class CapChooserTest {
         Parameters stored = Fixtures.plain(Caps.DEFAULT, new KeySpec(List.of("region"), 0.01))
                 .withVersions(RuleVersions.FIRST)
                 .withEstimation(Parameters.DEFAULT.estimation());
-        assertThat(stored.upgraded().versions()).isEqualTo(RuleVersions.NEWEST);
-        assertThat(stored.upgraded().caps().selfSet()).isFalse();
-        assertThat(stored.withEpsilon(0.1).upgraded().versions()).isEqualTo(RuleVersions.FIRST);
+        assertThat(stored.upgradedTo(RuleVersions.NEWEST).versions()).isEqualTo(RuleVersions.NEWEST);
+        assertThat(stored.upgradedTo(RuleVersions.NEWEST).caps().selfSet()).isFalse();
+        assertThat(stored.withEpsilon(0.1).upgradedTo(RuleVersions.NEWEST).versions()).isEqualTo(RuleVersions.FIRST);
     }
 }

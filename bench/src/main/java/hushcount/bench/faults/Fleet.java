@@ -107,6 +107,16 @@ final class Fleet implements AutoCloseable {
         return node;
     }
 
+    /** Starts a stopped member with other options for its JVM, which may name another class path. */
+    LocalNode restartWith(int index, List<String> javaOptions) {
+        LocalNode stopped = members.get(index);
+        LocalNode node = new LocalNode(stopped.directory(), members.size(), javaOptions);
+        members.set(index, node);
+        everyNode.set(everyNode.indexOf(stopped), node);
+        node.start();
+        return node;
+    }
+
     void beginDraining(LocalNode node) {
         String request = "{\"node\": \"" + node.id() + "\"}";
         trial.expect("the cluster agrees to drain " + node.id(), () -> {

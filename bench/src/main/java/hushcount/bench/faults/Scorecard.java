@@ -130,6 +130,11 @@ final class Scorecard {
                         stalls.stream().mapToDouble(Scorecard::seconds).max().orElse(0));
     }
 
+    /** Of any batch of the Java client. */
+    double longestWaitSeconds() {
+        return byClient().mapToDouble(Scorecard::seconds).max().orElse(0);
+    }
+
     private Figures releaseLags() {
         return spread(
                 IntStream.rangeClosed(trial.time.firstMinute(), trial.time.now().published())

@@ -1,5 +1,6 @@
 package hushcount.bench.faults;
 
+import java.util.function.IntPredicate;
 import hushcount.bench.faults.history.Answer;
 import hushcount.bench.faults.history.History;
 import hushcount.bench.faults.history.History.Rollback;
@@ -195,6 +196,11 @@ final class Trial implements AutoCloseable {
 
     /** Gets every event a verdict, waits for their releases, and reads them all. Tells whether the cluster kept up. */
     boolean finish() {
+        return finish(_ -> true);
+    }
+
+    /** The same, with look-ups and downloads only of the chosen minutes. The stream is still read whole. */
+    boolean finish(IntPredicate chosen) {
         say("finishing");
         backlog.end();
         boolean answered = history.stalls.isEmpty() && expect("every event has a verdict", backlog::isEmpty);
@@ -212,7 +218,7 @@ final class Trial implements AutoCloseable {
                 history.stalls.add("the Kafka connector never committed an offset");
             }
         }
-        readers.readEverything(time.now().published(), history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
+        readers.readEverything(time.now().published(), chosen, history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
         return history.stalls.isEmpty();
     }
 

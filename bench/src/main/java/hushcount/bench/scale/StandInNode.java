@@ -1,5 +1,6 @@
 package hushcount.bench.scale;
 
+import hushcount.server.admin.NodeRelease;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
@@ -81,7 +82,7 @@ final class StandInNode implements AutoCloseable {
         if (view == null) {
             return new NodeReport(
                     self,
-                    Program.VERSION,
+                    NodeRelease.NEWEST,
                     List.of(),
                     false,
                     false,
@@ -97,7 +98,7 @@ final class StandInNode implements AutoCloseable {
         int over = Minutes.of(System.currentTimeMillis()) - 1;
         return new NodeReport(
                 self,
-                Program.VERSION,
+                NodeRelease.NEWEST,
                 List.of(),
                 false,
                 false,

@@ -32,8 +32,10 @@ import tools.jackson.databind.JsonNode;
         name = "admin",
         header = "Change the cluster's nodes, tokens and settings.",
         description = "Needs an operator token. Every change is recorded in the audit log.",
-        subcommands = {TokenCommand.class, ConfigCommand.class, CatalogueCommand.class})
+        subcommands = {TokenCommand.class, ConfigCommand.class, CatalogueCommand.class, MaintenanceCommand.class, UpgradeCommand.class})
 public final class AdminCommand {
+    static final Duration POLL_PAUSE = Duration.ofMillis(250);
+
     private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
     private static final String BACKUPS = "The folder of backups.";
     private static final String DAYS = "Only these UTC days, apart by commas.";

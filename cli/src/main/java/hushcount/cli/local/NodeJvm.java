@@ -30,8 +30,9 @@ final class NodeJvm {
         Arrays.stream(System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);
+        command.addAll(List.of("-cp", classPath()));
         command.addAll(javaOptions);
-        command.addAll(List.of("-cp", classPath(), "hushcount.cli.Main", "node", "--dir", nodeDirectory.toString()));
+        command.addAll(List.of("hushcount.cli.Main", "node", "--dir", nodeDirectory.toString()));
         return List.copyOf(command);
     }
 

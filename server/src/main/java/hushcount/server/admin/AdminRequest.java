@@ -1,5 +1,7 @@
 package hushcount.server.admin;
 
+import java.util.List;
+import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hushcount.server.identity.NodeAddress;
@@ -15,6 +17,11 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
     @JsonSubTypes.Type(name = "retire-certificates", value = AdminRequest.RetireCertificates.class),
+    @JsonSubTypes.Type(name = "show-upgrade", value = AdminRequest.ShowUpgrade.class),
+    @JsonSubTypes.Type(name = "finalize-upgrade", value = AdminRequest.FinalizeUpgrade.class),
+    @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
+    @JsonSubTypes.Type(name = "end-maintenance", value = AdminRequest.EndMaintenance.class),
+    @JsonSubTypes.Type(name = "show-maintenance", value = AdminRequest.ShowMaintenance.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
@@ -40,6 +47,20 @@ public sealed interface AdminRequest {
 
     /** Has all nodes refuse a member's certificates that became valid before that time. */
     record RetireCertificates(String node, Instant before) implements AdminRequest {}
+
+    /** Answered with an {@link UpgradeStatus}, as is the next. */
+    record ShowUpgrade() implements AdminRequest {}
+
+    /** Raises the cluster to the newest level of the release that its nodes run. There is no way back from it. */
+    record FinalizeUpgrade() implements AdminRequest {}
+
+    /** Lets these nodes be stopped for so long. Answered with a {@link MaintenanceStatus}, as are the next two. */
+    record BeginMaintenance(List<String> nodes, Duration length) implements AdminRequest {}
+
+    /** No node means all. */
+    record EndMaintenance(List<String> nodes) implements AdminRequest {}
+
+    record ShowMaintenance() implements AdminRequest {}
 
     /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
     record GiveUp(String node) implements AdminRequest {}

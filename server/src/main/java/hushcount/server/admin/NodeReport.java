@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeReport(
         String node,
-        String version,
+        NodeRelease release,
         List<String> incompatibleCallers,
         boolean diskNearlyFull,
         boolean diskFailed,
@@ -125,7 +125,7 @@ public record NodeReport(
     public NodeReport withoutCounters() {
         return new NodeReport(
                 node,
-                version,
+                release,
                 incompatibleCallers,
                 diskNearlyFull,
                 diskFailed,

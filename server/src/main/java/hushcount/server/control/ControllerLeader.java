@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.Maintenance;
+import hushcount.server.control.orders.Upgrade;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -54,6 +56,8 @@ import tools.jackson.databind.SerializationFeature;
 /** One term as the controller's leader, run by one thread: it publishes minutes, freezes days, and answers operators. */
 final class ControllerLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
+    private static final long HAND_OVER_GAP_MILLIS = 1000;
+
     /** What outlasts a term. */
     record Office(
             Founding founding,
@@ -79,11 +83,14 @@ final class ControllerLeader {
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
+    private long handOverAtMillis;
+    private int handOvers;
 
     ControllerLeader(Environment env, Office office, Roster roster)
             throws ExecutionException, InterruptedException, TimeoutException {
         this.env = env;
         this.office = office;
+        handOverAtMillis = steadyMillis();
         clockWatch = new ClockWatch(office.clock());
         expiry = new ExpiryGuard(office.clock(), steadyMillis());
         firstMinutes = new FirstMinutes(office.peers());
@@ -125,12 +132,31 @@ final class ControllerLeader {
         log.commit(expiry.catchUp(state(), steadyMillis()));
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
+        log.commit(new Upgrade(state(), nodeReports).finish());
         if (now.isPresent()) {
+            log.commit(new Maintenance(state(), nodeReports).expire(now.getAsLong()));
             log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong()))
                     .map(next -> CounterPlanner.avoidSilentNodes(state(), next, nodeReports)));
         }
         long awaitedMillis = Math.max(lagMillis(now), punctuality.waitedMillis(steadyMillis()));
         planning.runIfDue(lagMillis(now) >= 0 ? OptionalLong.of(awaitedMillis) : OptionalLong.empty());
+        if (lagMillis(now) < 0) {
+            standDownIfUnderMaintenance();
+        }
+    }
+
+    /** The controller's members take turns, since any of them may be behind. */
+    private void standDownIfUnderMaintenance() {
+        if (!nodeReports.isUnderMaintenance(office.peers().self()) || steadyMillis() < handOverAtMillis) {
+            return;
+        }
+        List<String> successors = clockKeepers().stream()
+                .filter(node -> nodeReports.up(node) && !nodeReports.isUnderMaintenance(node))
+                .toList();
+        if (!successors.isEmpty()) {
+            handOverAtMillis = steadyMillis() + HAND_OVER_GAP_MILLIS;
+            office.replica().transferLeadership(successors.get(handOvers++ % successors.size()));
+        }
     }
 
     Status status() throws ExecutionException, InterruptedException, TimeoutException {

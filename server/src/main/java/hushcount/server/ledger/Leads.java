@@ -23,6 +23,7 @@ final class Leads implements AutoCloseable {
     /** A new lead or view, a part and an answer each wake the thread. This is how soon it notices strain. */
     private static final Duration LONGEST_REST = Duration.ofMillis(250);
 
+    private final String self;
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
@@ -44,6 +45,7 @@ final class Leads implements AutoCloseable {
             Splits splits,
             Capacity capacity,
             Lease lease) {
+        self = peers.self();
         this.cluster = cluster;
         this.clock = clock;
         this.copies = copies;
@@ -79,7 +81,11 @@ final class Leads implements AutoCloseable {
             // Followers ask for orders too, so that the clocks are sampled already when one of them takes over.
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.reconciler.tend(copy.shard, !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()));
+                boolean calm = !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis());
+                copy.reconciler.tend(copy.shard, calm);
+                if (calm && view.topology().roster().maintenance().containsKey(self)) {
+                    copy.reconciler.standDown(copy.shard);
+                }
             }
         }
     }

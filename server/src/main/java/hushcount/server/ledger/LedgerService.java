@@ -92,6 +92,7 @@ public final class LedgerService implements AutoCloseable {
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
+                        .filter(_ -> !isUnderMaintenance(peers.self()))
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
         NeededCopies needed = new NeededCopies(env, peers.self(), new PeerLoads(env, peers, copies.values())::stage);
@@ -191,6 +192,11 @@ public final class LedgerService implements AutoCloseable {
             copy.machine.close();
         }
         splits.close();
+    }
+
+    private boolean isUnderMaintenance(String node) {
+        View view = cluster.current();
+        return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
     private boolean hasRoom(Copy copy) {

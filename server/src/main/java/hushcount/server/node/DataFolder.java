@@ -37,8 +37,11 @@ final class DataFolder {
         }
     }
 
-    /** Must precede every other write, so that no older release meets a folder that is half converted. */
-    static void claim(Path data, String cluster, String node) throws IOException {
+    /**
+     * Marks the folder with at least that level, and returns the level that it has. This must precede every write at that level, so
+     * that no older release meets a folder that is half converted.
+     */
+    static int claim(Path data, String cluster, String node, int leastLevel) throws IOException {
         Owner self = new Owner(cluster, node);
         Optional<FileFormat> format = formatOf(data);
         Optional<Owner> marked = format.isPresent() ? ownerOf(data, format.get()) : Optional.empty();
@@ -50,10 +53,12 @@ final class DataFolder {
                         + ". Move it away to start with an empty disk.");
             }
         }
-        if (marked.isEmpty() || !format.equals(Optional.of(FORMAT))) {
+        int found = marked.isPresent() ? format.orElseThrow().version() : 0;
+        if (found < leastLevel) {
             Files.createDirectories(data);
-            AtomicFile.write(mark(data), FORMAT, Json.write(self));
+            AtomicFile.write(mark(data), new FileFormat(FORMAT.tag(), leastLevel), Json.write(self));
         }
+        return Math.max(found, leastLevel);
     }
 
     static boolean hasLostItsMark(Path data) {

@@ -27,10 +27,11 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
         DiskGuard disk = services.disk;
         Info.builder()
                 .name("hushcount_build_info")
-                .help("The node's release, and the stored format that it writes")
+                .help("The node's release, and the newest stored format that it can write")
                 .labelNames("version", "format")
                 .register(registry)
                 .addLabelValues(Program.VERSION, Integer.toString(DataFolder.FORMAT.version()));
+        gauge("folder_level", "The stored format of the node's folder, which rises when an upgrade is finalized", services.folder::level);
         gauge("memory_share_bytes", "The memory that the node counts on", Environment.SYSTEM::memoryBytes);
         gauge(
                 "memory_spare_bytes",

@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.peer.AddressBook;
 import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
@@ -63,6 +64,7 @@ public final class Services implements AutoCloseable {
     private final SampledClock wallClock;
     private final DiskProbe diskProbe;
     private final FoundingPermit permit;
+    final FolderLevel folder;
     final RosterKeeper rosters;
     final LastKnownTokens tokens;
 
@@ -94,7 +96,7 @@ public final class Services implements AutoCloseable {
         Genesis genesis = config.genesis();
         Path data = directory.data();
         self = config.self().id();
-        DataFolder.claim(data, genesis.clusterId(), self);
+        folder = new FolderLevel(data, config, peers::requireLevel);
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         diskProbe = new DiskProbe(env, data.resolve("probe"));
@@ -174,7 +176,7 @@ public final class Services implements AutoCloseable {
         noteTime();
         return new NodeReport(
                 self,
-                Program.VERSION,
+                NodeRelease.on(folder.level()),
                 incompatibleCallers,
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
@@ -233,6 +235,7 @@ public final class Services implements AutoCloseable {
     private Duration noteViewInFolder() throws IOException {
         View view = link.current();
         if (view != null) {
+            folder.follow(view.topology().roster().level());
             permit.spend();
             tokens.save(view.topology().tokens());
         }

@@ -74,7 +74,7 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
         addresses.forEach((node, address) -> routes.putIfAbsent(node, new Route(address, new ConcurrentHashMap<>())));
     }
 
-    /** Makes no further connection with a release that cannot run at that level. */
+    @Override
     public void requireLevel(int level) {
         protocol = WireProtocol.PEER.from(level);
     }

@@ -27,6 +27,9 @@ public interface Peers {
     /** Never blocks. Fails if the node is unknown, unreachable, or silent for the time-out. */
     CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout);
 
+    /** Makes no further connection with a release that cannot run at that level of the cluster. */
+    default void requireLevel(int level) {}
+
     /** Serves the cluster's present nodes. The handler must not block. */
     void register(int method, RpcHandler handler);
 

@@ -1,5 +1,6 @@
 package hushcount.server.settings;
 
+import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Parameters;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,14 @@ public record Settings(
     /** Settings that leave the cells to the cluster. */
     public Settings(Parameters privacy, Duration lateness, Duration earliness, int retentionDays) {
         this(privacy, lateness, earliness, retentionDays, null);
+    }
+
+    /** The same, under no newer rules than these. Throws {@link IllegalArgumentException} if those cannot keep them. */
+    public Settings atMost(RuleVersions rules) {
+        RuleVersions own = privacy.versions();
+        return own.capRule() <= rules.capRule() && own.estimator() <= rules.estimator()
+                ? this
+                : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize);
     }
 
     public Settings withCellSize(int nodes) {

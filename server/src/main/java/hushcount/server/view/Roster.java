@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param cells each node is in one; see {@link Cells}. Stored format 1 names none, and all its nodes are one cell.
  * @param removed the ids that have left for good; unknown in stored formats 1 and 2
  * @param certifiedFrom for the members whose older certificates are refused, the time from which theirs must be valid
+ * @param maintenance the members that the operator may stop, with the time until which that holds
+ * @param level only a view's is to be believed, since a node's first roster is only a guess
  */
 public record Roster(
         long version,
@@ -26,15 +28,19 @@ public record Roster(
         Placement controller,
         List<List<String>> cells,
         @Nullable List<String> removed,
-        Map<String, Instant> certifiedFrom) {
+        Map<String, Instant> certifiedFrom,
+        Map<String, Instant> maintenance,
+        Level level) {
     public Roster {
         cells = Objects.requireNonNullElseGet(cells, () -> oneCell(nodes));
         certifiedFrom = ofMembers(certifiedFrom, nodes);
+        maintenance = ofMembers(maintenance, nodes);
+        level = Objects.requireNonNullElse(level, Level.FIRST);
     }
 
     /** One that no node has left. */
     public Roster(long version, List<NodeAddress> nodes, Placement controller, List<List<String>> cells) {
-        this(version, nodes, controller, cells, List.of(), Map.of());
+        this(version, nodes, controller, cells, List.of(), Map.of(), Map.of(), Level.FIRST);
     }
 
     /** One whose nodes are also all one cell. */
@@ -56,25 +62,33 @@ public record Roster(
 
     /** The cells stay as they were, and may need to be arranged anew. */
     public Roster withNodes(List<NodeAddress> members, Placement newController) {
-        return new Roster(version, members, newController, cells, removed, certifiedFrom);
+        return new Roster(version, members, newController, cells, removed, certifiedFrom, maintenance, level);
     }
 
     public Roster withCells(List<List<String>> changed) {
-        return new Roster(version, nodes, controller, changed, removed, certifiedFrom);
+        return new Roster(version, nodes, controller, changed, removed, certifiedFrom, maintenance, level);
     }
 
     public Roster withCertifiedFrom(String node, Instant time) {
         Map<String, Instant> times = new HashMap<>(certifiedFrom);
         times.put(node, time);
-        return new Roster(version, nodes, controller, cells, removed, times);
+        return new Roster(version, nodes, controller, cells, removed, times, maintenance, level);
+    }
+
+    public Roster withMaintenance(Map<String, Instant> changed) {
+        return new Roster(version, nodes, controller, cells, removed, certifiedFrom, changed, level);
+    }
+
+    public Roster with(Level changed) {
+        return new Roster(version, nodes, controller, cells, removed, certifiedFrom, maintenance, changed);
     }
 
     public Roster withVersion(long changed) {
-        return new Roster(changed, nodes, controller, cells, removed, certifiedFrom);
+        return new Roster(changed, nodes, controller, cells, removed, certifiedFrom, maintenance, level);
     }
 
     public Roster withRemoved(@Nullable List<String> ids) {
-        return new Roster(version, nodes, controller, cells, ids, certifiedFrom);
+        return new Roster(version, nodes, controller, cells, ids, certifiedFrom, maintenance, level);
     }
 
     /** False for a member, and for a node that was added since. */

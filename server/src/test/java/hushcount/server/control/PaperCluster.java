@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.admin.NodeRelease;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -66,6 +67,7 @@ public final class PaperCluster {
     public final Set<String> putOff = new HashSet<>();
 
     final Map<String, NodeReport.ControllerCopy> controllerCopies = new HashMap<>();
+    public final Map<String, NodeRelease> releases = new HashMap<>();
     public final Set<String> failedDisks = new HashSet<>();
     public final Set<String> fullDisks = new HashSet<>();
     /** For each node named, the last minute that its counters save. */
@@ -189,7 +191,7 @@ public final class PaperCluster {
                 nodeReports.hear(
                         new NodeReport(
                                 node,
-                                Program.VERSION,
+                                releases.getOrDefault(node, NodeRelease.NEWEST),
                                 List.of(),
                                 fullDisks.contains(node),
                                 failedDisks.contains(node),

@@ -28,7 +28,7 @@ class DataFolderTest {
         AtomicFile.write(mark(), RELEASED, OWNER);
 
         DataFolder.requireReadable(data());
-        DataFolder.claim(data(), "c", "n1");
+        DataFolder.claim(data(), "c", "n1", 4);
 
         assertThatThrownBy(() -> AtomicFile.read(mark(), RELEASED)).hasMessageContaining("has format version 4");
     }
@@ -37,7 +37,7 @@ class DataFolderTest {
     void anotherNodesFolderKeepsItsMark() throws IOException {
         AtomicFile.write(mark(), RELEASED, OWNER);
 
-        assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2")).hasMessageContaining("belongs to node n1");
+        assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2", 4)).hasMessageContaining("belongs to node n1");
         assertThat(AtomicFile.read(mark(), RELEASED)).isEqualTo(OWNER);
     }
 
@@ -48,9 +48,9 @@ class DataFolderTest {
         bytes[bytes.length - 1] ^= 1;
         Files.write(mark(), bytes);
 
-        DataFolder.claim(data(), "c", "n1");
+        DataFolder.claim(data(), "c", "n1", 4);
 
-        assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2")).hasMessageContaining("belongs to node n1");
+        assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2", 4)).hasMessageContaining("belongs to node n1");
     }
 
     @Test
@@ -69,7 +69,7 @@ class DataFolderTest {
 
     @Test
     void aLogOfThisReleaseWhoseVersionHasRottedIsLeftToRaftToReplace() throws IOException {
-        DataFolder.claim(data(), "c", "n1");
+        DataFolder.claim(data(), "c", "n1", 4);
         writeLog("current", new byte[] {'H', 'C', 'R', 'L', 0, 0, 0, 3, 42});
 
         assertThatCode(() -> DataFolder.requireReadable(data())).doesNotThrowAnyException();
@@ -81,9 +81,16 @@ class DataFolderTest {
         writeLog("damaged", new byte[] {'H', 'C', 'R', 'L', 0, 0, 0, 3});
 
         DataFolder.requireReadable(data());
-        DataFolder.claim(data(), "c", "n1");
+        DataFolder.claim(data(), "c", "n1", 4);
 
         assertThat(mark()).exists();
+    }
+
+    @Test
+    void aFoldersLevelRisesOnlyWhenItIsToldToAndNeverFalls() throws IOException {
+        assertThat(DataFolder.claim(data(), "c", "n1", 3)).isEqualTo(3);
+        assertThat(DataFolder.claim(data(), "c", "n1", 4)).isEqualTo(4);
+        assertThat(DataFolder.claim(data(), "c", "n1", 3)).isEqualTo(4);
     }
 
     private void assertStartIsRefused(Path onlyFile, String finding) throws IOException {

@@ -2,6 +2,7 @@ package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.admin.NodeRelease;
 import hushcount.env.Clock;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
@@ -111,7 +112,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 null);
         return new NodeReport(
                 "n1",
-                "",
+                NodeRelease.NEWEST,
                 List.of(),
                 false,
                 false,

@@ -2,6 +2,7 @@ package hushcount.bench.faults.load;
 
 import static hushcount.bench.faults.history.History.DAY_MINUTES;
 
+import java.util.function.IntPredicate;
 import hushcount.bench.faults.history.Answer;
 import hushcount.bench.faults.history.Format;
 import hushcount.bench.faults.history.History;
@@ -87,9 +88,10 @@ public final class Readers {
         return new TreeMap<>(answered);
     }
 
-    /** Reads every key of every minute once more, and each release whole, and streams them all from the first. */
-    public void readEverything(int lastMinute, Duration patience) {
+    /** Reads every key of every chosen minute once more, and each release whole, and streams them all from the first. */
+    public void readEverything(int lastMinute, IntPredicate chosen, Duration patience) {
         IntStream.rangeClosed(time.firstMinute(), lastMinute)
+                .filter(chosen)
                 .boxed()
                 .flatMap(minute -> IntStream.range(0, kinds)
                         .boxed()

@@ -68,6 +68,12 @@ public record Administration(
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
             case AdminRequest.RetireCertificates(String node, Instant before) -> retireCertificates(node, before);
+            case AdminRequest.ShowUpgrade() -> unchanged(new Upgrade(state, nodeReports).describe());
+            case AdminRequest.FinalizeUpgrade() -> new Upgrade(state, nodeReports).order();
+            case AdminRequest.BeginMaintenance(List<String> nodes, Duration length) ->
+                new Maintenance(state, nodeReports).begin(nodes, length, nowMillis);
+            case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
+            case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
@@ -213,8 +219,7 @@ public record Administration(
                 || !before.isAfter(roster.certifiedFrom().getOrDefault(node, Instant.MIN))) {
             return unchanged(answer);
         }
-        Roster next = roster.withCertifiedFrom(node, before).withVersion(roster.version() + 1);
-        return new Decision(state.with(state.topology().with(next)), "retire-certificates " + node, answer);
+        return new Decision(state.withNext(roster.withCertifiedFrom(node, before)), "retire-certificates " + node, answer);
     }
 
     private Decision giveUp(String node) {
@@ -430,8 +435,11 @@ public record Administration(
         return new Decision(withTokens(kept).with(policy), "revoke-token " + name, Map.of("revoked", name));
     }
 
-    private Decision applyConfig(Settings settings) {
+    private Decision applyConfig(Settings given) {
+        Settings settings;
         try {
+            // A newer release's command names its own rules, which the nodes that may yet go back could not read.
+            settings = given.atMost(state.topology().roster().level().rules());
             settings.checkFor(state.progress().testClockMillis() != 0);
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));

@@ -35,6 +35,7 @@ public final class Auditing {
         return request instanceof AdminRequest.CreateToken
                         || request instanceof AdminRequest.ApplyConfig
                         || request instanceof AdminRequest.AddNode
+                        || request instanceof AdminRequest.BeginMaintenance
                 ? rationed(admin, decision)
                 : decision;
     }

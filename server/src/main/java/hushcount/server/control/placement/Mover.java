@@ -187,7 +187,7 @@ final class Mover {
      */
     Optional<Placement> balance(Placement placement, Cargo cargo) {
         List<String> members = placement.target();
-        if (!isSteady(placement)) {
+        if (!isSteady(placement) || nodeReports.isAnyUnderMaintenance()) {
             return Optional.empty();
         }
         boolean straddles = cells.straddles(placement);

@@ -25,6 +25,7 @@ public final class NodePool {
         forecast = new MemoryForecast(nodeReports);
         usable = roster.nodes().stream()
                 .filter(node -> !state.policy().draining().contains(node.id()))
+                .filter(node -> !nodeReports.isUnderMaintenance(node.id()))
                 .filter(node -> nodeReports
                         .report(node.id())
                         .filter(report -> !report.diskNearlyFull() && !report.diskFailed())
@@ -78,6 +79,6 @@ public final class NodePool {
     }
 
     private boolean isLeaving(String node) {
-        return nodeReports.gone(node) || state.policy().draining().contains(node);
+        return (nodeReports.gone(node) && !nodeReports.isUnderMaintenance(node)) || state.policy().draining().contains(node);
     }
 }

@@ -292,6 +292,7 @@ old.roster().withNodes(nodes, controller),
 
     private boolean healthy(LedgerShard shard) {
         return !shard.placement().moving()
+                && !nodeReports.isAnyUnderMaintenance()
                 && shard.splitChild() == 0
                 && shard.rescue() == null
                 && nodeReports.isLed(shard)

@@ -79,10 +79,25 @@ final class StoringPlanner {
                 shard.placement().members().stream()
                         .filter(node -> mustUnload(node, shard))
                         .min(Comparator.comparingLong(node -> memoryOf(node).spareBytes()))
-                        .or(() -> isCalm(shard) ? busiestFollower(shard) : needlessLoader(shard))
+                        .or(() -> nextToStore(shard))
                         .orElse(null));
         countUnloading(next);
         return next;
+    }
+
+    /** A member under maintenance is the one, once the others can do without it. It then has nothing to load when it restarts. */
+    private Optional<String> nextToStore(LedgerShard shard) {
+        Optional<String> marked = shard.placement().members().stream()
+                .filter(nodeReports::isUnderMaintenance)
+                .findFirst();
+        if (marked.isEmpty()) {
+            return isCalm(shard) ? busiestFollower(shard) : needlessLoader(shard);
+        }
+        return marked.filter(node -> isCalm(shard.withStoring(node)) && !leads(node, shard));
+    }
+
+    private boolean leads(String node, LedgerShard shard) {
+        return nodeReports.ledger(node, shard.id()).filter(LedgerCopy::leader).isPresent();
     }
 
     /** A node that was only slow to report is probably overloaded, and so are its peers. Their load is called off. */
@@ -124,6 +139,7 @@ final class StoringPlanner {
             return forecast.canSpare(node, bytes);
         }
         return isCalm(shard)
+                && !nodeReports.isAnyUnderMaintenance()
                 && forecast.fits(node, bytes)
                 && shard.placement().target().stream().noneMatch(unsettled::contains)
                 && isUneven(shard);
@@ -132,6 +148,7 @@ final class StoringPlanner {
     /** When every copy is in trouble, as after a power cut, a third load would only slow the other two. */
     private boolean hasFailed(String node, LedgerShard shard, String storing) {
         return nodeReports.isSilent(node)
+                || nodeReports.isUnderMaintenance(node)
                 || nodeReports.isLeftOut(node, shard)
                 || (nodeReports.isBroken(node, shard)
                         && others(shard, storing).anyMatch(other -> decides(other, shard)));
@@ -164,10 +181,7 @@ final class StoringPlanner {
     private Optional<String> busiestFollower(LedgerShard shard) {
         return shard.placement().target().stream()
                 .skip(1)
-                .filter(node -> nodeReports
-                        .ledger(node, shard.id())
-                        .filter(LedgerCopy::leader)
-                        .isEmpty())
+                .filter(node -> !leads(node, shard))
                 .max(Comparator.comparingDouble(this::shareOf));
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.control.release;
 
+import hushcount.wire.Program;
+import hushcount.server.view.Level;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.server.control.placement.CounterPlanner;
@@ -35,7 +37,7 @@ public final class Calendar {
 
     public static ControllerState create(Genesis genesis, long nowMillis) {
         int minute = Minutes.of(nowMillis);
-        Roster roster = Placements.firstRoster(genesis);
+        Roster roster = Placements.firstRoster(genesis).with(Level.at(Program.LEVELS.newest()));
         List<NodeAddress> holders = roster.withoutSpared(genesis.nodes());
         List<LedgerShard> ledgers = Placements.ledgers(roster, holders, 1);
         Topology topology = new Topology(
@@ -196,7 +198,7 @@ public final class Calendar {
     /** Adopts an operator's roster for a lost controller. The lost members may have published more, so the day halts. */
     public static ControllerState rescue(ControllerState state, Roster roster) {
         Topology old = state.topology();
-        ControllerState adopted = state.with(old.with(roster));
+        ControllerState adopted = state.with(old.with(roster.with(old.roster().level())));
         Schedule days = state.schedule();
         if (state.progress().nextMinute() == days.firstMinute()) {
             // Emptied disks have kept the roster, and do not know when the cluster began.

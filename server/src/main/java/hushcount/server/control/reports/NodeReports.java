@@ -1,5 +1,6 @@
 package hushcount.server.control.reports;
 
+import java.util.Set;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -47,6 +48,7 @@ public final class NodeReports {
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
     private final CounterDuties counterDuties = new CounterDuties();
     private List<String> doubted = List.of();
+    private Set<String> underMaintenance = Set.of();
     private long nowMillis;
     private long silentAfterMillis;
 
@@ -57,6 +59,7 @@ public final class NodeReports {
 
     public void advance(long millis, Roster roster) {
         nowMillis = millis;
+        underMaintenance = roster.maintenance().keySet();
         silentAfterMillis = 3 * heartbeat(roster.nodes().size()).toMillis();
         roster.nodes().forEach(node -> awaitedSince.putIfAbsent(node.id(), millis));
         if (awaitedSince.size() > roster.nodes().size()) {
@@ -136,6 +139,16 @@ public final class NodeReports {
                 && ledger(node, shard.id())
                         .filter(copy -> LedgerCopy.PUT_OFF.equals(copy.trouble()))
                         .isPresent();
+    }
+
+    /** Whether the operator has said that the node may be stopped, and will be back. */
+    public boolean isUnderMaintenance(String node) {
+        return underMaintenance.contains(node);
+    }
+
+    /** Meanwhile nothing is moved or split just to even the load, since a stop would break that off. */
+    public boolean isAnyUnderMaintenance() {
+        return !underMaintenance.isEmpty();
     }
 
     /** Whether a node has been of no use for a minute: it was silent, or its disk completed no write. */

@@ -1,5 +1,6 @@
 package hushcount.server.control.state;
 
+import hushcount.server.view.Roster;
 import hushcount.formats.Minutes;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Schedule;
@@ -50,6 +51,11 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
     public ControllerState with(Topology topology) {
         return new ControllerState(
                 new View(version() + 1, topology, schedule(), progress()), policy, audit, savepoints);
+    }
+
+    /** With that roster as the next version of the present one. */
+    public ControllerState withNext(Roster roster) {
+        return with(topology().with(roster.withVersion(topology().roster().version() + 1)));
     }
 
     public ControllerState with(Schedule schedule) {

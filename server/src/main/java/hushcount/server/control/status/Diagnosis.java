@@ -1,5 +1,6 @@
 package hushcount.server.control.status;
 
+import hushcount.server.view.Level;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -175,7 +176,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             stateOf(node.id()),
                             nodeReports
                                     .report(node.id())
-                                    .map(NodeReport::version)
+                                    .map(report -> report.release().version())
                                     .orElse(null),
                             ledgerCopies,
                             led,
@@ -204,6 +205,8 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return Stream.of(
                         incompatibleCallers(),
                         revokedMembers(),
+                        maintenance(),
+                        unfinishedUpgrade(),
                         lostDays(),
                         daysInDoubt(),
                         unknownDays(),
@@ -232,6 +235,22 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                                 : " had been removed, and its certificate works until `hushcount admin restore` has run to its end")
                         + "; run `hushcount admin replace "
                         + node + " HOST`");
+    }
+
+    private Stream<String> maintenance() {
+        Map<String, Instant> marks = state.topology().roster().maintenance();
+        return marks.entrySet().stream()
+                .limit(1)
+                .map(first -> first.getKey() + andMore(marks.size()) + ": under maintenance until "
+                        + first.getValue() + ", so no copy there is rebuilt; end it with `hushcount admin maintenance end`");
+    }
+
+    private Stream<String> unfinishedUpgrade() {
+        Level level = state.topology().roster().level();
+        return level.ordered() == level.current()
+                ? Stream.of()
+                : Stream.of("the upgrade to level " + level.ordered()
+                        + " waits until every node has marked its folder; `hushcount admin upgrade show` names them");
     }
 
     private Stream<String> daysInDoubt() {

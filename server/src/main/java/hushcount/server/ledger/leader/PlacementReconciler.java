@@ -92,6 +92,16 @@ public final class PlacementReconciler {
         }
     }
 
+    /** For a leader under maintenance. It is not too slow, so it needs no rest before it leads again. */
+    public void standDown(LedgerShard shard) {
+        long lastIndex = replica.status().lastIndex();
+        for (String node : shard.placement().target()) {
+            if (!node.equals(fitness.self())) {
+                offerLead(node, fitness.isAble(node, shard.id(), lastIndex), () -> {});
+            }
+        }
+    }
+
     private void offerLead(String node, CompletableFuture<Boolean> willing, Runnable whenTried) {
         var _ = willing.thenAccept(yes -> {
             if (yes && mayTryHandOver()) {

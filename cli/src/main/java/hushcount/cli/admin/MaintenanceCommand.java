@@ -1,0 +1,113 @@
+package hushcount.cli.admin;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.MaintenanceStatus;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import hushcount.server.admin.AdminRequest;
+import java.util.List;
+import java.time.Duration;
+import java.io.IOException;
+import hushcount.server.identity.Role;
+import hushcount.cli.api.Table;
+import hushcount.cli.api.Failure;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Api;
+import hushcount.server.admin.Status;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "maintenance",
+        header = "Mark nodes that are to be stopped for a while.",
+        description = "A marked node hands over what it leads, and its copies are not rebuilt elsewhere while it is away.")
+final class MaintenanceCommand {
+    @ParentCommand
+    AdminCommand admin = new AdminCommand();
+
+    /** The nodes that an order is about. */
+    static final class Choice {
+        @Parameters(paramLabel = "NODE", arity = "0..*", split = ",", hideParamSyntax = true, description = "The nodes, such as n2.")
+        List<String> nodes = List.of();
+
+        @Option(names = "--zone", paramLabel = "ZONE", description = "Every node of that zone.")
+        @Nullable
+        String zone;
+
+        List<String> in(Api cluster) {
+            if (zone == null) {
+                return nodes;
+            }
+            List<String> ofZone = cluster.status().nodes().stream()
+                    .filter(node -> node.zone().equals(zone))
+                    .map(Status.NodeStatus::id)
+                    .toList();
+            if (ofZone.isEmpty()) {
+                throw new Failure("no node is in the zone " + zone + "; 'hushcount status' shows each node's");
+            }
+            return Stream.concat(nodes.stream(), ofZone.stream()).distinct().toList();
+        }
+    }
+
+    @Command(
+            name = "begin",
+            header = "Mark nodes, and wait until they can be stopped.",
+            description = "It refuses nodes without which a shard or the controller would have no majority.")
+    void begin(
+            @Mixin Choice choice,
+            @Option(names = "--for", paramLabel = "TIME", defaultValue = "1h", description = "When the mark ends by itself, in at most 24h (default: 1h).")
+                    Duration length,
+            @Option(names = "--wait", paramLabel = "TIME", defaultValue = "10m", description = "How long to wait for the other copies (default: 10m).")
+                    Duration patience)
+            throws IOException {
+        Api cluster = admin.connection.api(Role.OPERATOR);
+        List<String> nodes = choice.in(cluster);
+        if (nodes.isEmpty()) {
+            throw Failure.misuse("name the nodes, or give --zone");
+        }
+        Deadline deadline = Deadline.after(patience);
+        MaintenanceStatus status = ask(cluster, new AdminRequest.BeginMaintenance(nodes, length));
+        while (!status.waitingFor().isEmpty() || nodes.contains(cluster.status().controller())) {
+            if (deadline.passed()) {
+                String reason = status.waitingFor().isEmpty()
+                        ? "the controller has yet to be led by another node"
+                        : String.join("; ", status.waitingFor());
+                throw new Failure("the nodes are marked, but stopping them would still delay events: " + reason);
+            }
+            Deadline.sleep(AdminCommand.POLL_PAUSE);
+            status = ask(cluster, new AdminRequest.ShowMaintenance());
+        }
+        if (!status.until().keySet().containsAll(nodes)) {
+            throw new Failure("the mark ended before the nodes could be stopped; give a longer --for");
+        }
+        System.out.printf(
+                "%s can be stopped, until %s. Afterwards run 'hushcount admin maintenance end'.%n",
+                String.join(", ", nodes), status.until().get(nodes.getFirst()));
+    }
+
+    @Command(name = "end", header = "End the marks of these nodes, or of all.")
+    void end(@Mixin Choice choice) throws IOException {
+        Api cluster = admin.connection.api(Role.OPERATOR);
+        print(ask(cluster, new AdminRequest.EndMaintenance(choice.in(cluster))));
+    }
+
+    @Command(name = "show", header = "Show the marked nodes, and what they wait for.")
+    void show() throws IOException {
+        print(ask(admin.connection.api(Role.OPERATOR), new AdminRequest.ShowMaintenance()));
+    }
+
+    private static void print(MaintenanceStatus status) {
+        if (status.until().isEmpty()) {
+            System.out.println("No node is under maintenance.");
+        }
+        status.until().forEach((node, time) -> System.out.println(node + " is under maintenance until " + time + "."));
+        status.waitingFor().forEach(reason -> System.out.println("Waiting: " + reason));
+    }
+
+    private static MaintenanceStatus ask(Api cluster, AdminRequest request) {
+        return Json.MAPPER.treeToValue(cluster.admin(request), MaintenanceStatus.class);
+    }
+}

@@ -1,0 +1,78 @@
+package hushcount.server.control.orders;
+
+import hushcount.server.control.reports.NodeReports;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import hushcount.server.identity.NodeAddress;
+import java.util.function.Predicate;
+import hushcount.server.control.state.ControllerState;
+import java.util.List;
+import java.util.Optional;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeRelease;
+import java.util.TreeMap;
+import hushcount.server.admin.UpgradeStatus;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Level;
+import hushcount.server.control.orders.Administration.Decision;
+
+/** Finalizes an upgrade: orders the new {@link Level}, and makes it current once no folder admits the old release. */
+public record Upgrade(ControllerState state, NodeReports nodeReports) {
+    /** Throws {@link Refusal}. */
+    Decision order() {
+        Level level = roster().level();
+        List<String> silent = nodesWhere(node -> !nodeReports.up(node));
+        if (!silent.isEmpty()) {
+            throw new Refusal(
+                    409,
+                    "These nodes do not report, so their release is unknown: " + String.join(", ", silent)
+                            + ". Start them, or drain them.");
+        }
+        int newest = roster().nodes().stream()
+                .flatMap(node -> releaseOf(node.id()).stream())
+                .mapToInt(NodeRelease::newestLevel)
+                .max()
+                .orElse(level.current());
+        List<String> behind = nodesWhere(node ->
+                releaseOf(node).filter(release -> release.newestLevel() < newest).isPresent());
+        if (!behind.isEmpty()) {
+            throw new Refusal(
+                    409, "These nodes run a release without level " + newest + ": " + String.join(", ", behind) + ". Upgrade them first.");
+        }
+        if (newest <= level.ordered()) {
+            return new Decision(state, null, describe());
+        }
+        ControllerState next = state.withNext(roster().with(new Level(level.current(), newest)));
+        return new Decision(next, "finalize-upgrade to level " + newest, new Upgrade(next, nodeReports).describe());
+    }
+
+    /** A node that is gone is not waited for: the others have marked their folders, and so refuse it if it returns with the old release. */
+    public Optional<ControllerState> finish() {
+        Level level = roster().level();
+        boolean due = level.ordered() > level.current()
+                && roster().nodes().stream()
+                        .allMatch(node -> releaseOf(node.id())
+                                .map(release -> release.folderLevel() >= level.ordered())
+                                .orElseGet(() -> nodeReports.gone(node.id())));
+        return due ? Optional.of(state.withNext(roster().with(Level.at(level.ordered())))) : Optional.empty();
+    }
+
+    UpgradeStatus describe() {
+        Map<String, @Nullable NodeRelease> nodes = new TreeMap<>();
+        roster().nodes().forEach(node -> nodes.put(node.id(), releaseOf(node.id()).orElse(null)));
+        return new UpgradeStatus(roster().level().current(), roster().level().ordered(), nodes);
+    }
+
+    private List<String> nodesWhere(Predicate<String> test) {
+        return roster().nodes().stream().map(NodeAddress::id).filter(test).toList();
+    }
+
+    private Optional<NodeRelease> releaseOf(String node) {
+        return nodeReports.report(node).map(NodeReport::release);
+    }
+
+    private Roster roster() {
+        return state.topology().roster();
+    }
+}

@@ -1,0 +1,25 @@
+package hushcount.server.view;
+
+import hushcount.privacy.RuleVersions;
+import hushcount.wire.Program;
+
+/**
+ * How far a cluster has been upgraded; see {@link Program#LEVELS}. Finalizing an upgrade takes two steps, so that no release which
+ * lacks the new level can start on a member's folder once anything is written at it.
+ *
+ * @param current messages are written and days are planned at this level
+ * @param ordered the folders are marked with this one. It becomes current once all of them are.
+ */
+public record Level(int current, int ordered) {
+    /** Of a cluster that a release before 4.0.0 last ran. */
+    public static final Level FIRST = at(4);
+
+    public static Level at(int level) {
+        return new Level(level, level);
+    }
+
+    /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */
+    public RuleVersions rules() {
+        return RuleVersions.NEWEST;
+    }
+}

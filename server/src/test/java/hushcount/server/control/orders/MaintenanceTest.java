@@ -1,0 +1,104 @@
+package hushcount.server.control.orders;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.Objects;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.status.Diagnosis;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import java.util.List;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+
+class MaintenanceTest {
+    private static final Duration HOUR = Duration.ofHours(1);
+
+    private final PaperCluster cluster = new PaperCluster(6, 3);
+
+    MaintenanceTest() {
+        cluster.settle();
+    }
+
+    @Test
+    void aMarkedZoneIsNotRebuiltUntilItsMarkEndsByItself() {
+        List<Placement> before = cluster.placements();
+        begin("n1", "n4");
+        cluster.down.addAll(List.of("n1", "n4"));
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(cluster.placements()).isEqualTo(before);
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .anyMatch(problem -> problem.startsWith("n1 and 1 more: under maintenance"));
+
+        long end = PaperCluster.START.plus(HOUR).toEpochMilli();
+        assertThat(maintenance().expire(end - 1)).isEmpty();
+        cluster.commit(maintenance().expire(end).orElseThrow());
+        cluster.settle();
+        assertThat(cluster.placements()).noneMatch(placement -> placement.heldBy("n1") || placement.heldBy("n4"));
+    }
+
+    @Test
+    void nodesAreRefusedWithoutWhichAGroupHasNoMajority() {
+        assertThatThrownBy(() -> begin("n1", "n2", "n4", "n5")).hasMessageContaining("no majority");
+        assertThatThrownBy(() -> begin("n9")).hasMessageContaining("no node n9");
+
+        cluster.down.addAll(List.of("n2", "n5"));
+        cluster.waitUntilGone();
+        assertThatThrownBy(() -> begin("n1")).hasMessageContaining("no majority");
+        assertThat(maintenance().describe().until()).isEmpty();
+    }
+
+    @Test
+    void theOtherCopiesLoadAndTheMarkedOneOnlyStoresOnceItLeadsNothing() {
+        LedgerShard shard = cluster.state.topology().ledgers().getFirst();
+        String storing = Objects.requireNonNull(shard.storing());
+        String follower = shard.placement().members().stream()
+                .skip(1)
+                .filter(node -> !node.equals(storing))
+                .findFirst()
+                .orElseThrow();
+        cluster.loading.add(Map.entry(storing, shard.id()));
+        begin(follower);
+        cluster.settle();
+        assertThat(storingOf(shard)).isNull();
+        assertThat(maintenance().describe().waitingFor())
+                .anyMatch(reason -> reason.startsWith("ledger " + shard.id() + " has yet to load"));
+
+        cluster.loading.clear();
+        cluster.settle();
+        assertThat(storingOf(shard)).isEqualTo(follower);
+        // The paper cluster's leaders never hand over.
+        assertThat(maintenance().describe().waitingFor())
+                .isNotEmpty()
+                .allMatch(reason -> reason.endsWith("led by another node"));
+    }
+
+    @Test
+    void nothingMovesToANewNodeUntilTheMaintenanceEnds() {
+        List<Placement> before = cluster.placements();
+        begin("n1");
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(6, 3)));
+        cluster.settle();
+        assertThat(cluster.placements()).isEqualTo(before);
+
+        cluster.order(new AdminRequest.EndMaintenance(List.of()));
+        cluster.settle();
+        assertThat(cluster.placements()).anyMatch(placement -> placement.heldBy("n7"));
+    }
+
+    private @Nullable String storingOf(LedgerShard shard) {
+        return cluster.state.topology().ledger(shard.id()).orElseThrow().storing();
+    }
+
+    private void begin(String... nodes) {
+        cluster.order(new AdminRequest.BeginMaintenance(List.of(nodes), HOUR));
+    }
+
+    private Maintenance maintenance() {
+        return new Maintenance(cluster.state, cluster.nodeReports);
+    }
+}
