@@ -348,3 +348,16 @@ No second reader has checked these two additions.
 `ReplicationTest.oneSeededMemberStartsTheGroup` now tells the two members without the seed that they never took part. Unmarked, they are exactly [L106](bugs/L106.md)'s two emptied copies, which must stop the group. Its checks are the same. So it is with the lone member of `FailedReadsTest.aChildsFirstStateOutlastsFailedReads`.
 `LedgerServiceTest`'s case for a node that was down when a child was listed expected it to open the child without a mark. Since [H91](bugs/H91.md) it must not open the child at all until its parent is confirmed, and still has no mark.
 `ControllerBackupTest.aReplacedFirstNodeIsRefusedFromTheRestoreOn` demanded that the node leave the roster at once, which [S40](bugs/S40.md) had rejected. It now demands that its certificates be retired, and `TotalLossIT` that a holder of the old one is refused.
+`MissedDeadlineTest` was the expected failure of [N10](bugs/N10.md). It asked padding alone to hide the difference, which no padding can, and is replaced by `TokenLimitsTest`.
+In `names.test.js`, the unlisted region `se` among regions in capitals is now read as `SE`: the test had pinned a case of [G10](bugs/G10.md). In `dashboard.test.js`, bars without estimates now have the legend "Published count, after caps" ([G12](bugs/G12.md)).
+
+## Files, pipes and connectors in 4.0.0
+
+No second reader has checked these.
+
+| Test | Change | Why |
+|---|---|---|
+| `OpenPipeTest.aStrayQuoteCostsOnlyItsLine` | **Narrower:** it gives `--one-line-rows`. | It and the known bug's test asked opposite things of the same bytes ([R6](bugs/R6.md)). The latter moved to `PausedPipeTest`, where it passes and waits for no clock. |
+| `MisleadingInputTest.aTypedKeyIsRefusedWhereItIsProbablyMistyped` | Its padded keys moved to `KeyRecordsTest`, and are read. | [G9](bugs/G9.md) |
+| `CatalogueTest.aBadCatalogueIsRefusedWithItsCauseAndTheOldOneStays` | The artist that is refused is an object, and no longer an array. | [G4](bugs/G4.md) |
+| `ConnectorIT.soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan` | It is no longer expected to fail, and waits until Kafka has dropped the offsets. | That is the case which it is about, and it had reached it by chance ([L103](bugs/L103.md)). |

@@ -9,6 +9,7 @@ import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Cadence;
+import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
@@ -88,6 +89,7 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         Math.max(first, minute - 20),
                                         minute,
                                         new Cadence(1, Cadence.Unit.MINUTES),
+                                        LocalDays.UTC,
                                         Room.UNLIMITED),
                                 key);
             case DOWNLOAD ->
