@@ -14,7 +14,7 @@ import java.util.Optional;
  * XFS derives from the device number: a reboot can change those.
  */
 final class Volumes {
-    private static final Path BLOCK_DEVICES = Path.of("/sys/dev/block");
+    private static final String BLOCK_DEVICES = "/sys/dev/block";
     private static final int FSID_AT = 56;
 
     private static final String LVM_PREFIX = "LVM-";
@@ -33,7 +33,7 @@ final class Volumes {
         Optional<Subvolume> subvolume = Subvolume.holding(file);
         return subvolume.isPresent()
                 ? Optional.of("btrfs:" + subvolume.get().uuid())
-                : logicalVolume(BLOCK_DEVICES, (Long) Files.getAttribute(file, "unix:dev"));
+                : logicalVolume(file.getFileSystem().getPath(BLOCK_DEVICES), (Long) Files.getAttribute(file, "unix:dev"));
     }
 
     /** ZFS gives the dataset's own stored id here. */
