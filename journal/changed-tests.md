@@ -361,3 +361,15 @@ No second reader has checked these.
 | `MisleadingInputTest.aTypedKeyIsRefusedWhereItIsProbablyMistyped` | Its padded keys moved to `KeyRecordsTest`, and are read. | [G9](bugs/G9.md) |
 | `CatalogueTest.aBadCatalogueIsRefusedWithItsCauseAndTheOldOneStays` | The artist that is refused is an object, and no longer an array. | [G4](bugs/G4.md) |
 | `ConnectorIT.soIsWhatIsDeletedFromOneThatWasMadeAgainWhileNoMemberRan` | It is no longer expected to fail, and waits until Kafka has dropped the offsets. | That is the case which it is about, and it had reached it by chance ([L103](bugs/L103.md)). |
+
+## With the marks of [G6](bugs/G6.md) and [G8](bugs/G8.md)
+
+The author of the fix wrote this. No second reader has checked it.
+
+| Test | Change |
+|---|---|
+| The simulation's check of P1 | It compared whole rows. `delayed` may change with `delayed_as_of`, so the two are taken out, and `delayed` must be the same for the same release. All other columns are compared as before. |
+| `CalibrationTest`, and the ledger tests that use `Fixtures.rules` or count a rollup's rows | They run under estimator version 3, which has no keys for delays, with the same expected values. `AccountantTest` and `LedgerModelTest` cover the new keys. |
+| `AccountantTest`, `CapRuleTest` | The sums of the budget include the delays' share. |
+| `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
+| `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
