@@ -373,3 +373,6 @@ The author of the fix wrote this. No second reader has checked it.
 | `AccountantTest`, `CapRuleTest` | The sums of the budget include the delays' share. |
 | `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
+
+The simulation's disaster `TWO_COPIES_LOST` now counts a node whose archive was damaged earlier among its two victims. A seed had damaged a closed day on one node, unseen, and then emptied the other two, so that all three copies
+were gone and `status` rightly asked for a restore. The seeds and the checks are the same. No second reader has checked this change.

@@ -1,5 +1,7 @@
 package hushcount.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
@@ -33,6 +35,10 @@ final class Cluster {
 
     /** Those that belong to the cluster now. */
     final List<SimulatedNode> nodes = new ArrayList<>();
+
+    /** A node finds such damage only when it reads that part of the closed day, which may be never. */
+    final Set<SimulatedNode> withDamagedArchives = new HashSet<>();
+
 
     final List<SimulatedNode> everyNode = new ArrayList<>();
 

@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import java.util.Comparator;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -23,7 +24,11 @@ public enum Disaster {
         @Override
         void strike(Stage stage) throws InterruptedException {
             Cluster cluster = stage.cluster();
-            List<SimulatedNode> victims = stage.shuffled().subList(0, 2);
+            // Unseen damage on the survivor would make it three copies of a closed day that are lost.
+            List<SimulatedNode> victims = stage.shuffled().stream()
+                    .sorted(Comparator.comparing(node -> !cluster.withDamagedArchives.contains(node)))
+                    .limit(2)
+                    .toList();
             View view = awaitSealsInEveryLog(cluster);
             victims.forEach(SimulatedNode::kill);
             stage.workload().mayLoseFrom(view.progress().nextMinute());

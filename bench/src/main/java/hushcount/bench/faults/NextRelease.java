@@ -33,19 +33,18 @@ final class NextRelease {
     static final String VERSION = Program.VERSION + "-next";
     static final int LEVEL = Program.LEVELS.newest() + 1;
 
-    private static final Path ROOT = Path.of(System.getProperty("hushcount.root", ""));
     private static final String AT_NEW_LEVEL = ".level().current() >= " + LEVEL;
 
     /** Replaces the one match of a pattern in a class's source. */
     private record Edit(String module, Class<?> type, String pattern, String replacement) {
-        Path source() {
-            return ROOT.resolve(module, "src/main/java", type.getName().replace('.', '/') + ".java");
+        Path sourceIn(Path checkout) {
+            return checkout.resolve(module, "src/main/java", type.getName().replace('.', '/') + ".java");
         }
 
         String applyTo(String text) {
             Matcher matcher = Pattern.compile(pattern).matcher(text);
             if (matcher.results().count() != 1) {
-                throw new Failure("the next release's edit " + pattern + " no longer fits " + source());
+                throw new Failure("the next release's edit " + pattern + " no longer fits " + type.getName());
             }
             return matcher.replaceFirst(replacement);
         }
@@ -109,12 +108,12 @@ final class NextRelease {
     private NextRelease() {}
 
     /** Compiles the edited classes into a new folder, and returns the class path of the whole release. */
-    static String buildIn(Path folder) throws IOException {
+    static String build(Path checkout, Path folder) throws IOException {
         Path sources = Files.createDirectories(folder.resolve("sources"));
         Path classes = Files.createDirectories(folder.resolve("classes"));
         for (Edit edit : EDITS) {
             Path copy = sources.resolve(edit.type().getSimpleName() + ".java");
-            Files.writeString(copy, edit.applyTo(Files.readString(Files.exists(copy) ? copy : edit.source())));
+            Files.writeString(copy, edit.applyTo(Files.readString(Files.exists(copy) ? copy : edit.sourceIn(checkout))));
         }
         String present = System.getProperty("java.class.path");
         String[] arguments = Stream.concat(

@@ -50,7 +50,7 @@ public final class UpgradeBenchmark implements Callable<Integer> {
         options.rate = rate;
         Path work = Files.createTempDirectory("hushcount-upgrade-");
         System.err.println("The cluster and its logs are in " + work + ", which is kept after a violation.");
-        String next = NextRelease.buildIn(work.resolve("next"));
+        String next = NextRelease.build(Path.of(System.getProperty("hushcount.root", "")), work.resolve("next"));
         Ruling ruling;
         try (LocalCluster cluster = cluster(work.resolve("cluster"), options).start();
                 Nodes clients = new Nodes(cluster.directory())) {

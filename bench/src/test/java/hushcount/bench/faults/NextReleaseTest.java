@@ -10,7 +10,7 @@ class NextReleaseTest {
     /** Keeps the edits from going stale unnoticed between the long runs. */
     @Test
     void itsEditsFitAndCompile(@TempDir Path work) throws IOException {
-        assertThat(NextRelease.buildIn(work)).startsWith(work.toString());
+        assertThat(NextRelease.build(Path.of(".."), work)).startsWith(work.toString());
         assertThat(work.resolve("classes/hushcount/wire/Program.class")).exists();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import tools.jackson.databind.DeserializationFeature;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import java.util.List;
@@ -64,6 +65,10 @@ final class UpgradeCommand {
     }
 
     private UpgradeStatus ask(AdminRequest request) throws IOException {
-        return Json.MAPPER.treeToValue(admin.request(request), UpgradeStatus.class);
+        // The level may rise past this program's own while it waits.
+        return Json.MAPPER
+                .readerFor(UpgradeStatus.class)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .readValue(admin.request(request));
     }
 }
