@@ -123,5 +123,10 @@ public final class PeerMethod {
     /** From a door: producers' letters for this node. */
     public static final int FORWARDED_INGEST = 96;
 
+    /** Connectors' bookmarks, for a node of the controller to keep. */
+    public static final int SAVE_BOOKMARKS = 97;
+    /** A connector's name, answered with the bookmarks that a node keeps for it. */
+    public static final int READ_BOOKMARKS = 98;
+
     private PeerMethod() {}
 }
