@@ -1,7 +1,5 @@
 package hushcount.rpc;
 
-import java.security.cert.X509Certificate;
-import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.wire.MalformedException;
 import java.io.IOException;
@@ -9,7 +7,9 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

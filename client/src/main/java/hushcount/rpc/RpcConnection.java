@@ -1,11 +1,11 @@
 package hushcount.rpc;
 
-import java.util.function.Supplier;
 import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.Payload;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ public final class RpcConnection implements AutoCloseable {
         this(address, tls, () -> protocol, token);
     }
 
-    /** @param protocol asked for each socket */
+    /** A connection that asks for its protocol anew for each socket. */
     public RpcConnection(
             InetSocketAddress address, @Nullable SSLContext tls, Supplier<WireProtocol> protocol, String token) {
         this.protocol = protocol;

@@ -1,7 +1,5 @@
 package hushcount.rpc;
 
-import java.util.OptionalInt;
-import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.wire.Bounds;
@@ -10,8 +8,10 @@ import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;

@@ -170,6 +170,7 @@ class CapChooserTest {
                 .withEstimation(Parameters.DEFAULT.estimation());
         assertThat(stored.upgradedTo(RuleVersions.NEWEST).versions()).isEqualTo(RuleVersions.NEWEST);
         assertThat(stored.upgradedTo(RuleVersions.NEWEST).caps().selfSet()).isFalse();
-        assertThat(stored.withEpsilon(0.1).upgradedTo(RuleVersions.NEWEST).versions()).isEqualTo(RuleVersions.FIRST);
+        assertThat(stored.withEpsilon(0.1).upgradedTo(RuleVersions.NEWEST).versions())
+                .isEqualTo(RuleVersions.FIRST);
     }
 }

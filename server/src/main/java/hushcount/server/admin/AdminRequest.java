@@ -1,14 +1,14 @@
 package hushcount.server.admin;
 
-import java.util.List;
-import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 
 /** An operator's request. {@code POST /v1/admin/ACTION} takes the record's fields as its body. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")

@@ -81,7 +81,7 @@ public interface DayBackups {
             boolean halted,
             Map<String, String> renamedTokens,
             List<String> returnedNodes,
- List<NodeAddress> revokedCertificates) {}
+            List<NodeAddress> revokedCertificates) {}
 
     Contents contents();
 

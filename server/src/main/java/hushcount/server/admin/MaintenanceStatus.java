@@ -1,10 +1,10 @@
 package hushcount.server.admin;
 
-import tools.jackson.databind.annotation.JsonNaming;
-import tools.jackson.databind.PropertyNamingStrategies;
-import java.util.Map;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
 
 /**
  * The nodes under maintenance.

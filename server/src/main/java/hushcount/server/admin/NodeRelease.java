@@ -1,8 +1,8 @@
 package hushcount.server.admin;
 
-import tools.jackson.databind.annotation.JsonNaming;
-import tools.jackson.databind.PropertyNamingStrategies;
 import hushcount.wire.Program;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
 
 /**
  * What a node runs.

@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.orders.Maintenance;
-import hushcount.server.control.orders.Upgrade;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -13,8 +11,10 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.control.orders.Administration;
+import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.SurvivorCheck;
+import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;

@@ -1,10 +1,10 @@
 package hushcount.server.ingest;
 
-import hushcount.server.peer.PeerMethod;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Roster;
 import java.nio.file.Path;

@@ -1,27 +1,27 @@
 package hushcount.server.ledger;
 
-import hushcount.server.raft.Continuity;
 import hushcount.formats.Json;
+import hushcount.server.raft.Continuity;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
-import hushcount.server.store.DamagedFileException;
-import java.nio.file.Files;
-import org.slf4j.LoggerFactory;
-import hushcount.server.view.LedgerShard;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import hushcount.server.store.AtomicFile;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.store.IdentifiedFile;
-import org.slf4j.Logger;
-import java.util.List;
+import hushcount.server.view.LedgerShard;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether this node can have taken part in a split's child before. If it cannot, its empty copy of the child has forgotten
@@ -114,7 +114,9 @@ final class NewChildren {
             // Opening a newer view's shards may have broken off, so the record can be ahead of the list.
             List<Integer> children = Stream.concat(
                             earlier == null ? Stream.empty() : earlier.children().stream(),
-                            listed.stream().filter(shard -> shard.parent() == id).map(LedgerShard::id))
+                            listed.stream()
+                                    .filter(shard -> shard.parent() == id)
+                                    .map(LedgerShard::id))
                     .distinct()
                     .toList();
             boolean waits = children.stream().anyMatch(undecided::contains);

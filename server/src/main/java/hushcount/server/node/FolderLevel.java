@@ -1,13 +1,13 @@
 package hushcount.server.node;
 
-import java.util.function.IntConsumer;
 import hushcount.server.identity.NodeConfig;
+import hushcount.server.view.Level;
+import hushcount.wire.Program;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
-import hushcount.wire.Program;
-import hushcount.server.view.Level;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a node's folder at the level that its cluster has ordered. A newer release leaves it as it is until then, so the old one can return. */
 final class FolderLevel {
@@ -40,7 +40,8 @@ final class FolderLevel {
     }
 
     private void raiseTo(int least) throws IOException {
-        int marked = DataFolder.claim(data, config.genesis().clusterId(), config.self().id(), least);
+        int marked = DataFolder.claim(
+                data, config.genesis().clusterId(), config.self().id(), least);
         whenMarked.accept(marked);
         level = marked;
     }

@@ -1,9 +1,5 @@
 package hushcount.server.node;
 
-import hushcount.server.peer.PeerMethod;
-import hushcount.server.tls.NodeCredentials;
-import java.io.UncheckedIOException;
-import hushcount.server.store.SystemCalls;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.http.HttpApi;
@@ -11,14 +7,18 @@ import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.host.RatisHost;
 import hushcount.server.store.FileIdentity;
+import hushcount.server.store.SystemCalls;
+import hushcount.server.tls.NodeCredentials;
 import hushcount.server.tls.TlsFiles;
 import hushcount.server.view.Worker;
 import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -31,7 +31,10 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 .labelNames("version", "format")
                 .register(registry)
                 .addLabelValues(Program.VERSION, Integer.toString(DataFolder.FORMAT.version()));
-        gauge("folder_level", "The stored format of the node's folder, which rises when an upgrade is finalized", services.folder::level);
+        gauge(
+                "folder_level",
+                "The stored format of the node's folder, which rises when an upgrade is finalized",
+                services.folder::level);
         gauge("memory_share_bytes", "The memory that the node counts on", Environment.SYSTEM::memoryBytes);
         gauge(
                 "memory_spare_bytes",

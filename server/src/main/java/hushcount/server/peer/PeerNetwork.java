@@ -1,18 +1,18 @@
 package hushcount.server.peer;
 
-import hushcount.rpc.WireProtocol;
-import hushcount.rpc.PeerRules;
-import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.rpc.PeerRules;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
 import hushcount.rpc.RpcServer;
+import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -11,6 +11,6 @@ public sealed interface Continuity {
     /** The files are new, damaged, a copy or retired. */
     record Broken() implements Continuity {}
 
-    /** @param succession changes whenever other files begin to vouch for the replica; the other members have been told of it */
+    /** The number changes whenever other files begin to vouch for the replica. The other members have been told of it. */
     record Confirmed(long succession) implements Continuity {}
 }

@@ -1,7 +1,7 @@
 package hushcount.server.settings;
 
-import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

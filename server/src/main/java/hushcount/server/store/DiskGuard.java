@@ -1,11 +1,11 @@
 package hushcount.server.store;
 
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /** Says when to refuse new events, so that the disk keeps room for seals, snapshots and repair. */
 public final class DiskGuard {
@@ -33,7 +33,8 @@ public final class DiskGuard {
     public static DiskGuard of(Path directory) throws IOException {
         DiskSpace space = new DiskSpace(directory);
         return new DiskGuard(
-                space::usableBytes, () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR));
+                space::usableBytes,
+                () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR));
     }
 
     /** For a disk that never fills. */

@@ -42,9 +42,14 @@ record Subvolume(long number, UUID uuid, boolean isSnapshot, Instant created) {
 
     /** Where the kernel shows the quota of the subvolume that holds the path, while quotas are on. */
     static Optional<Path> quotaGroupOf(Path path) {
-        return holding(path).flatMap(subvolume -> ask(path, FS_INFO)
-                .map(info -> path.getFileSystem().getPath(
-                        "/sys/fs/btrfs", uuidAt(info, FS_UUID_AT).toString(), "qgroups", "0_" + subvolume.number)));
+        return holding(path)
+                .flatMap(subvolume -> ask(path, FS_INFO)
+                        .map(info -> path.getFileSystem()
+                                .getPath(
+                                        "/sys/fs/btrfs",
+                                        uuidAt(info, FS_UUID_AT).toString(),
+                                        "qgroups",
+                                        "0_" + subvolume.number)));
     }
 
     private static Optional<MemorySegment> ask(Path path, long request) {

@@ -33,7 +33,8 @@ final class Volumes {
         Optional<Subvolume> subvolume = Subvolume.holding(file);
         return subvolume.isPresent()
                 ? Optional.of("btrfs:" + subvolume.get().uuid())
-                : logicalVolume(file.getFileSystem().getPath(BLOCK_DEVICES), (Long) Files.getAttribute(file, "unix:dev"));
+                : logicalVolume(
+                        file.getFileSystem().getPath(BLOCK_DEVICES), (Long) Files.getAttribute(file, "unix:dev"));
     }
 
     /** ZFS gives the dataset's own stored id here. */

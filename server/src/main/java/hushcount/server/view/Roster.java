@@ -1,16 +1,16 @@
 package hushcount.server.view;
 
-import java.util.Collections;
-import java.util.Map;
-import java.time.Instant;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.stream.Collectors;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,6 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.admin.NodeRelease;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -10,6 +9,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -32,7 +32,6 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
-import hushcount.wire.Program;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package hushcount.server.control;
 
-import hushcount.server.raft.Continuity;
 import hushcount.server.control.state.ControllerMachine;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;

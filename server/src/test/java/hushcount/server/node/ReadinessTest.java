@@ -2,9 +2,9 @@ package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.admin.NodeRelease;
 import hushcount.env.Clock;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.identity.NodeAddress;

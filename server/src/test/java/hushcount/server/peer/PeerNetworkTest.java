@@ -3,22 +3,22 @@ package hushcount.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import java.time.Instant;
-import hushcount.server.tls.NodeCredentials;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Loopback;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.Certificates;
+import hushcount.server.tls.NodeCredentials;
 import hushcount.server.tls.TlsFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,9 +75,11 @@ class PeerNetworkTest {
             Thread.sleep(1100);
             authority.issue(dir.resolve("fresh"), "n2", List.of(HOST));
             NodeCredentials.readFrom(dir.resolve("fresh")).writeTo(dir.resolve("n2"));
-            Eventually.await("the new certificate", () -> n2.call(SECRET, REQUEST, Duration.ofSeconds(30))
-                    .handle((_, failure) -> failure == null)
-                    .join());
+            Eventually.await(
+                    "the new certificate",
+                    () -> n2.call(SECRET, REQUEST, Duration.ofSeconds(30))
+                            .handle((_, failure) -> failure == null)
+                            .join());
         }
     }
 

@@ -1,14 +1,15 @@
 package hushcount.server.store;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.fixtures.LoopDisk;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
-import hushcount.fixtures.LoopDisk;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
 
 class DiskGuardTest {
     private static final int MIB = 1 << 20;
@@ -21,7 +22,8 @@ class DiskGuardTest {
             DiskGuard guard = DiskGuard.of(data);
             assertThat(guard.freeBytes()).isGreaterThan(500L * MIB);
 
-            LoopDisk.run("btrfs quota enable \"$1\" && btrfs quota rescan -w \"$1\"; btrfs qgroup limit 64M \"$1\"", data);
+            LoopDisk.run(
+                    "btrfs quota enable \"$1\" && btrfs quota rescan -w \"$1\"; btrfs qgroup limit 64M \"$1\"", data);
             assertThat(guard.freeBytes()).isBetween(60L * MIB, 64L * MIB);
             assertThat(guard.hasRoom()).isTrue();
 

@@ -1,17 +1,18 @@
 package hushcount.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Objects;
+
+import hushcount.fixtures.LoopDisk;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
-import hushcount.fixtures.LoopDisk;
 import java.nio.file.Path;
-import hushcount.formats.Json;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On real file systems, as far as the machine has them. */
 class FileIdentityTest {
@@ -42,8 +43,8 @@ class FileIdentityTest {
         try (LoopDisk disk = new LoopDisk(work, "btrfs")) {
             Path file = fileInSubvolume(disk);
             FileIdentity whole = FileIdentity.of(file);
-            FileIdentity old = Json.read(
-                    Json.write(Map.of("inode", whole.inode(), "birth", whole.birth())), FileIdentity.class);
+            FileIdentity old =
+                    Json.read(Json.write(Map.of("inode", whole.inode(), "birth", whole.birth())), FileIdentity.class);
             assertThat(old.identifies(file)).isTrue();
             assertThat(old.lacksVolumeOf(file)).isTrue();
 
@@ -110,7 +111,8 @@ class FileIdentityTest {
             Path shown = work.resolve("id");
             LoopDisk.run("stat -f -c %i \"$1\" > \"$2\"", disk.root(), shown);
             // It prints the lower half first.
-            long id = Long.rotateLeft(Long.parseUnsignedLong(Files.readString(shown).strip(), 16), 32);
+            long id = Long.rotateLeft(
+                    Long.parseUnsignedLong(Files.readString(shown).strip(), 16), 32);
             assertThat(Volumes.fileSystemId(disk.root())).contains(Long.toHexString(id));
         }
     }
@@ -121,7 +123,8 @@ class FileIdentityTest {
 
     private static void mountOverlay(Path root, String lower, String upper) throws IOException {
         LoopDisk.run(
-                "cd \"$1\" && mount -t overlay -o lowerdir=" + lower + ",upperdir=" + upper + ",workdir=work overlay merged",
+                "cd \"$1\" && mount -t overlay -o lowerdir=" + lower + ",upperdir=" + upper
+                        + ",workdir=work overlay merged",
                 root);
     }
 

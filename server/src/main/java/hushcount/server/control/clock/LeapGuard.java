@@ -1,9 +1,9 @@
 package hushcount.server.control.clock;
 
-import java.util.function.BooleanSupplier;
 import hushcount.server.control.clock.ClockSample.Standing;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.function.BooleanSupplier;
 
 /**
  * Leaves a leap forward out of this machine's time, for as long as a peer shows that no such time has passed. A time server

@@ -1,6 +1,5 @@
 package hushcount.server.control.clock;
 
-import java.util.function.BooleanSupplier;
 import hushcount.env.Clock;
 import hushcount.server.control.clock.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -29,7 +29,8 @@ import java.util.function.ToLongFunction;
  */
 public final class SampledClock implements ClusterClock {
     private static final Duration REFRESH = Duration.ofSeconds(1);
-    private static final List<Standing> STANDING_CODES = List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED, Standing.SYNCHRONIZED);
+    private static final List<Standing> STANDING_CODES =
+            List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED, Standing.SYNCHRONIZED);
 
     private final Peers peers;
     private final Clock machine;
@@ -38,7 +39,7 @@ public final class SampledClock implements ClusterClock {
     private final Map<String, Long> firstAskedAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtMillis = new ConcurrentHashMap<>();
 
-    /** @param isSynchronized whether a time daemon has set the machine's clock */
+    /** The supplier tells whether a time daemon has set the machine's clock. */
     public SampledClock(Clock machine, BooleanSupplier isSynchronized, Peers peers) {
         this.peers = peers;
         this.machine = machine;

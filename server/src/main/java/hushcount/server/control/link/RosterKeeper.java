@@ -1,12 +1,12 @@
 package hushcount.server.control.link;
 
-import hushcount.server.peer.AddressBook;
 import hushcount.formats.Json;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.placement.Placements;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
+import hushcount.server.peer.AddressBook;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.AtomicFile;
@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,9 +68,7 @@ public final class RosterKeeper {
     private long savedVersion;
     private int nextOther;
 
-    public RosterKeeper(
-            NodeConfig config, Path file, Peers peers, AddressBook addressBook)
-            throws IOException {
+    public RosterKeeper(NodeConfig config, Path file, Peers peers, AddressBook addressBook) throws IOException {
         this.file = file;
         this.peers = peers;
         this.seeds = config.seeds();

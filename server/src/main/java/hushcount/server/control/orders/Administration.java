@@ -182,7 +182,8 @@ public record Administration(
         }
         Roster roster = CellPlanner.arrange(
                 old.roster()
-                        .withNodes(plus(old.roster().nodes(), node), old.roster().controller())
+                        .withNodes(
+                                plus(old.roster().nodes(), node), old.roster().controller())
                         .withVersion(old.roster().version() + 1),
                 old.ledgers(),
                 state.policy().settings());
@@ -219,7 +220,8 @@ public record Administration(
                 || !before.isAfter(roster.certifiedFrom().getOrDefault(node, Instant.MIN))) {
             return unchanged(answer);
         }
-        return new Decision(state.withNext(roster.withCertifiedFrom(node, before)), "retire-certificates " + node, answer);
+        return new Decision(
+                state.withNext(roster.withCertifiedFrom(node, before)), "retire-certificates " + node, answer);
     }
 
     private Decision giveUp(String node) {

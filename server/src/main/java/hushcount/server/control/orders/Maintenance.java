@@ -1,27 +1,25 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.admin.NodeReport.LedgerCopy;
-import java.util.LinkedHashMap;
-import java.time.temporal.ChronoUnit;
-import java.util.Map;
-import hushcount.server.control.state.ControllerState;
-import java.time.Duration;
-import hushcount.server.control.reports.NodeReports;
-import java.util.stream.Stream;
-import java.time.Instant;
-import java.util.Optional;
 import hushcount.server.admin.MaintenanceStatus;
-import hushcount.server.view.Placement;
-import java.util.stream.IntStream;
-import hushcount.server.view.Topology;
-import java.util.HashMap;
-import hushcount.server.view.LedgerShard;
-import java.util.function.Predicate;
-import java.util.List;
+import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Refusal;
-import hushcount.server.view.Roster;
-import hushcount.server.view.Level;
 import hushcount.server.control.orders.Administration.Decision;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Marks nodes that the operator is about to stop. A marked node hands over what it leads, its shards' other copies load, and its

@@ -1,21 +1,21 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.control.reports.NodeReports;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import hushcount.server.identity.NodeAddress;
-import java.util.function.Predicate;
-import hushcount.server.control.state.ControllerState;
-import java.util.List;
-import java.util.Optional;
-import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeRelease;
-import java.util.TreeMap;
-import hushcount.server.admin.UpgradeStatus;
+import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
-import hushcount.server.view.Roster;
-import hushcount.server.view.Level;
+import hushcount.server.admin.UpgradeStatus;
 import hushcount.server.control.orders.Administration.Decision;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Level;
+import hushcount.server.view.Roster;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finalizes an upgrade: orders the new {@link Level}, and makes it current once no folder admits the old release. */
 public record Upgrade(ControllerState state, NodeReports nodeReports) {
@@ -34,11 +34,14 @@ public record Upgrade(ControllerState state, NodeReports nodeReports) {
                 .mapToInt(NodeRelease::newestLevel)
                 .max()
                 .orElse(level.current());
-        List<String> behind = nodesWhere(node ->
-                releaseOf(node).filter(release -> release.newestLevel() < newest).isPresent());
+        List<String> behind = nodesWhere(node -> releaseOf(node)
+                .filter(release -> release.newestLevel() < newest)
+                .isPresent());
         if (!behind.isEmpty()) {
             throw new Refusal(
-                    409, "These nodes run a release without level " + newest + ": " + String.join(", ", behind) + ". Upgrade them first.");
+                    409,
+                    "These nodes run a release without level " + newest + ": " + String.join(", ", behind)
+                            + ". Upgrade them first.");
         }
         if (newest <= level.ordered()) {
             return new Decision(state, null, describe());
@@ -60,7 +63,8 @@ public record Upgrade(ControllerState state, NodeReports nodeReports) {
 
     UpgradeStatus describe() {
         Map<String, @Nullable NodeRelease> nodes = new TreeMap<>();
-        roster().nodes().forEach(node -> nodes.put(node.id(), releaseOf(node.id()).orElse(null)));
+        roster().nodes()
+                .forEach(node -> nodes.put(node.id(), releaseOf(node.id()).orElse(null)));
         return new UpgradeStatus(roster().level().current(), roster().level().ordered(), nodes);
     }
 

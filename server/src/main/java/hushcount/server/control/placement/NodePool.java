@@ -79,6 +79,7 @@ public final class NodePool {
     }
 
     private boolean isLeaving(String node) {
-        return (nodeReports.gone(node) && !nodeReports.isUnderMaintenance(node)) || state.policy().draining().contains(node);
+        return (nodeReports.gone(node) && !nodeReports.isUnderMaintenance(node))
+                || state.policy().draining().contains(node);
     }
 }

@@ -102,10 +102,7 @@ public final class Planner {
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
         Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
-        Roster arranged = CellPlanner.arrange(
-old.roster().withNodes(nodes, controller),
-                        ledgers,
-                        policy.settings())
+        Roster arranged = CellPlanner.arrange(old.roster().withNodes(nodes, controller), ledgers, policy.settings())
                 .withRemoved(remaining.removed());
         Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
         if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {

@@ -50,7 +50,10 @@ public final class CapPlanner {
 
     /** The parameters of the first day that has no plan; empty while it is worth asking again. */
     public Optional<Parameters> next(ControllerState state, long nowMillis) {
-        Parameters settings = state.policy().settings().privacy().upgradedTo(state.topology().roster().level().rules());
+        Parameters settings = state.policy()
+                .settings()
+                .privacy()
+                .upgradedTo(state.topology().roster().level().rules());
         List<Day> days = state.schedule().days();
         Yesterday yesterday = null;
         if (settings.caps().selfSet()

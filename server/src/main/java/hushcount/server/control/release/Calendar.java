@@ -1,7 +1,5 @@
 package hushcount.server.control.release;
 
-import hushcount.wire.Program;
-import hushcount.server.view.Level;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.server.control.placement.CounterPlanner;
@@ -14,6 +12,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
@@ -22,6 +21,7 @@ import hushcount.server.view.Schedule;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import hushcount.wire.Program;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

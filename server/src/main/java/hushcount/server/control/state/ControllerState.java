@@ -1,8 +1,8 @@
 package hushcount.server.control.state;
 
-import hushcount.server.view.Roster;
 import hushcount.formats.Minutes;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;

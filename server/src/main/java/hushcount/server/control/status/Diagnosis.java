@@ -1,6 +1,5 @@
 package hushcount.server.control.status;
 
-import hushcount.server.view.Level;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -18,6 +17,7 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
@@ -241,8 +241,8 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         Map<String, Instant> marks = state.topology().roster().maintenance();
         return marks.entrySet().stream()
                 .limit(1)
-                .map(first -> first.getKey() + andMore(marks.size()) + ": under maintenance until "
-                        + first.getValue() + ", so no copy there is rebuilt; end it with `hushcount admin maintenance end`");
+                .map(first -> first.getKey() + andMore(marks.size()) + ": under maintenance until " + first.getValue()
+                        + ", so no copy there is rebuilt; end it with `hushcount admin maintenance end`");
     }
 
     private Stream<String> unfinishedUpgrade() {

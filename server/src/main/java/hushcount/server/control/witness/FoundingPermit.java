@@ -72,7 +72,9 @@ public final class FoundingPermit {
             if (named == null) {
                 return Instant.MAX;
             }
-            return named.identifies(file) && content.folder() != null && content.folder().identifies(folder)
+            return named.identifies(file)
+                            && content.folder() != null
+                            && content.folder().identifies(folder)
                     ? named.birth().plus(LIFE)
                     : Instant.MIN;
         } catch (DamagedFileException e) {

@@ -1,9 +1,9 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.store.DiskSpace;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskSpace;
 import hushcount.server.store.FileChannels;
 import hushcount.server.view.View;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package hushcount.server.raft.gate;
 
-import hushcount.server.raft.Continuity;
 import hushcount.env.Clock;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.SnapshotLabel;
@@ -219,7 +219,8 @@ public final class Gate {
     }
 
     public Continuity continuity() {
-        // In this order, since a survey retires the files before it sets a floor, and they get a new number before a new mark.
+        // In this order, since a survey retires the files before it sets a floor, and they get a new number before a
+        // new mark.
         boolean surveyed = knowsMark && floor != null;
         if (files.markState() != IntactMark.State.INTACT) {
             return knowsMark ? new Continuity.Broken() : new Continuity.Unchecked();

@@ -1,7 +1,7 @@
 package hushcount.server.raft.host;
 
-import hushcount.server.raft.Continuity;
 import hushcount.env.Environment;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;

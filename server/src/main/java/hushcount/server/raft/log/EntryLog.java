@@ -116,7 +116,8 @@ public final class EntryLog extends RaftLogBase {
         return index.between(Math.min(synced, committed), index.next()).reversed().stream()
                 .map(slot -> slot.header)
                 .filter(entry -> entry.getLogEntryBodyCase() != STATEMACHINELOGENTRY
-                        || (entry.getIndex() <= synced && (entry.getTerm() != ledTerm || entry.getIndex() <= committed)))
+                        || (entry.getIndex() <= synced
+                                && (entry.getTerm() != ledTerm || entry.getIndex() <= committed)))
                 .map(LogEntryHeader::getTermIndex)
                 .findFirst()
                 .orElse(replicaFiles.snapshotLabel().position());

@@ -388,7 +388,8 @@ public final class RatisRun implements MachineDriver.Run {
     private CompletableFuture<Boolean> couldLead(String node) {
         long nearEnough = Math.max(0, log.getNextIndex() - 1 - HANDOVER_LAG_ENTRIES);
         return link.standing(node, 0)
-                .thenApply(answer -> answer.filter(to -> !to.stuck() && to.gate() == GateState.OPEN && to.appliedIndex() >= nearEnough)
+                .thenApply(answer -> answer.filter(
+                                to -> !to.stuck() && to.gate() == GateState.OPEN && to.appliedIndex() >= nearEnough)
                         .isPresent());
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.raft.run;
 
-import hushcount.server.store.DiskSpace;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
@@ -10,6 +9,7 @@ import hushcount.server.raft.log.SnapshotFacts;
 import hushcount.server.raft.log.SnapshotLabel;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.DiskSpace;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Files;

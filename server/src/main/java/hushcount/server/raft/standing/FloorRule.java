@@ -77,9 +77,11 @@ public final class FloorRule {
      * The same after the operator's word that the folders were moved. Folders that were moved during a split cannot show that they
      * never ran its child, so there the word stands in for their marks.
      */
-    public static Outcome assessAdopted(String self, Map<String, ReplicaStanding> answers, GroupView view, Set<String> dead) {
+    public static Outcome assessAdopted(
+            String self, Map<String, ReplicaStanding> answers, GroupView view, Set<String> dead) {
         ReplicaStanding newest = ReplicaStanding.newest(answers.values());
-        boolean onlySeeded = newest.members().equals(Membership.NONE) && !newest.last().equals(ReplicaStanding.NOTHING);
+        boolean onlySeeded =
+                newest.members().equals(Membership.NONE) && !newest.last().equals(ReplicaStanding.NOTHING);
         return assess(self, answers, onlySeeded ? new GroupView(view.members(), true) : view, dead);
     }
 
@@ -154,7 +156,8 @@ public final class FloorRule {
         if (!(seeded || view.mayStartEmpty()) || lostLog) {
             return new Waiting("no member holds the group's state");
         }
-        // A seed outlasts the group's birth, and a parent's replay makes it again. The members without a mark may have run.
+        // A seed outlasts the group's birth, and a parent's replay makes it again. The members without a mark may have
+        // run.
         return view.mayStartEmpty() || members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))
                 ? new Birth(floor)
                 : tooFewIntact(answers);

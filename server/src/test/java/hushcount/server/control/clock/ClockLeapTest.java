@@ -2,16 +2,16 @@ package hushcount.server.control.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import java.util.HashSet;
 import hushcount.env.Clock;
 import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,18 +1,19 @@
 package hushcount.server.control.orders;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.util.Objects;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.List;
-import hushcount.server.admin.AdminRequest;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class MaintenanceTest {
     private static final Duration HOUR = Duration.ofHours(1);

@@ -1,17 +1,18 @@
 package hushcount.server.control.orders;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import hushcount.privacy.RuleVersions;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
-import hushcount.server.admin.NodeRelease;
-import org.junit.jupiter.api.Test;
 import hushcount.server.settings.Settings;
-import java.util.List;
-import hushcount.server.admin.AdminRequest;
 import hushcount.server.view.Level;
 import hushcount.wire.Program;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class UpgradeTest {
     private static final int OLD = Program.LEVELS.newest();

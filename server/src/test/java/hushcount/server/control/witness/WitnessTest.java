@@ -4,8 +4,6 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
-import java.nio.file.attribute.FileTime;
 import hushcount.formats.Json;
 import hushcount.server.control.witness.Witness.Adopt;
 import hushcount.server.control.witness.Witness.Answer;
@@ -19,7 +17,9 @@ import hushcount.server.store.FileIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
