@@ -45,7 +45,7 @@ final class StandInNode implements AutoCloseable {
         peers = new PeerNetwork(
                 self, new InetSocketAddress(address.host(), address.peerPort()), TlsFiles.load(directory.tls()));
         link = new ControllerLink(
-                Environment.SYSTEM, peers, new RosterKeeper(config, directory.roster(), peers, peers::know), directory);
+                Environment.SYSTEM, peers, new RosterKeeper(config, directory.roster(), peers, peers), directory);
         link.onChange(this::noteRelease);
     }
 

@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
                 config,
                 TlsFiles.authorityKey(directory.tls()),
                 peers,
-                peers::know,
+                peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
                 metrics));
