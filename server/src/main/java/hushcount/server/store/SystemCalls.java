@@ -26,6 +26,8 @@ public final class SystemCalls {
     private static final int TIME_ERROR = 5;
     private static final long SYS_QUOTACTL_FD = 443;
     private static final long Q_GETQUOTA = 0x800007L << 8;
+    private static final long USRQUOTA = 0;
+    private static final long GRPQUOTA = 1;
 
     private static final MethodHandle OPEN = NativeMemory.link(
             "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
@@ -41,7 +43,7 @@ public final class SystemCalls {
     private static final MethodHandle GETEUID = NativeMemory.link("geteuid", FunctionDescriptor.of(JAVA_INT));
     private static final MethodHandle GETEGID = NativeMemory.link("getegid", FunctionDescriptor.of(JAVA_INT));
 
-    /** Whose quota, in the order of the kernel's USRQUOTA and GRPQUOTA. */
+    /** Whose quota. */
     enum Owner {
         USER,
         GROUP
@@ -98,7 +100,7 @@ public final class SystemCalls {
     static Optional<MemorySegment> quota(Path path, Owner owner) {
         return askOpened(path, (file, answer) -> {
             long id = Integer.toUnsignedLong((int) NativeMemory.call(owner == Owner.USER ? GETEUID : GETEGID));
-            long command = Q_GETQUOTA | owner.ordinal();
+            long command = Q_GETQUOTA | (owner == Owner.USER ? USRQUOTA : GRPQUOTA);
             return (long) NativeMemory.call(SYSCALL, SYS_QUOTACTL_FD, (long) file, command, id, answer) == 0;
         });
     }
