@@ -1,6 +1,5 @@
 package hushcount.bench;
 
-import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
@@ -8,6 +7,7 @@ import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
+import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;

@@ -1,7 +1,5 @@
 package hushcount.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
@@ -17,8 +15,10 @@ import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,7 +38,6 @@ final class Cluster {
 
     /** A node finds such damage only when it reads that part of the closed day, which may be never. */
     final Set<SimulatedNode> withDamagedArchives = new HashSet<>();
-
 
     final List<SimulatedNode> everyNode = new ArrayList<>();
 

@@ -250,7 +250,8 @@ final class SimulatedNode {
             }
             installed = true;
             Services services = new Services(
-                    process, () -> false,
+                    process,
+                    () -> false,
                     directory,
                     config,
                     Backup.AUTHORITY.getPublic(),

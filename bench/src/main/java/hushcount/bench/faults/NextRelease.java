@@ -1,26 +1,21 @@
 package hushcount.bench.faults;
 
-import hushcount.server.store.FileFormat;
-import hushcount.formats.Json;
+import hushcount.cli.api.Failure;
+import hushcount.privacy.RuleVersions;
+import hushcount.server.admin.NodeRelease;
+import hushcount.server.control.link.RosterKeeper;
+import hushcount.server.node.Services;
+import hushcount.server.store.Directories;
+import hushcount.server.view.Level;
+import hushcount.wire.Program;
 import java.io.File;
-import hushcount.server.store.AtomicFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import hushcount.server.store.Directories;
-import hushcount.privacy.RuleVersions;
-import hushcount.server.control.link.RosterKeeper;
-import java.io.IOException;
-import hushcount.server.view.Roster;
-import java.util.regex.Matcher;
-import java.util.Optional;
 import java.util.List;
-import hushcount.server.admin.NodeRelease;
-import java.util.stream.Stream;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import hushcount.server.node.Services;
-import hushcount.server.view.Level;
-import hushcount.cli.api.Failure;
-import hushcount.wire.Program;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
@@ -54,11 +49,7 @@ final class NextRelease {
             new Edit("client", Program.class, "(new Levels\\(\\d+, )\\d+", "$1" + LEVEL),
 
             // A message: each node's report gets a field, which the strict JSON of this release refuses.
-            new Edit(
-                    "server",
-                    NodeRelease.class,
-                    "(record NodeRelease\\([^)]*)\\) \\{",
-                    """
+            new Edit("server", NodeRelease.class, "(record NodeRelease\\([^)]*)\\) \\{", """
                     $1, @com.fasterxml.jackson.annotation.JsonInclude(
                             com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL) Integer processors) {
                         public NodeRelease withProcessors(boolean told) {
@@ -71,14 +62,16 @@ final class NextRelease {
                     "server",
                     Services.class,
                     "NodeRelease\\.on\\(folder\\.level\\(\\)\\)",
-                    "$0.withProcessors(link.current() != null && link.current().topology().roster()" + AT_NEW_LEVEL + ")"),
+                    "$0.withProcessors(link.current() != null && link.current().topology().roster()" + AT_NEW_LEVEL
+                            + ")"),
 
             // A stored file: the roster's has a second layout.
             new Edit(
                     "server",
                     RosterKeeper.class,
                     "AtomicFile\\.write\\(file, FORMAT, Json\\.write\\(roster\\)\\);",
-                    "if (roster" + AT_NEW_LEVEL + ") { AtomicFile.write(file, new FileFormat(FORMAT.tag(), FORMAT.version() + 1),"
+                    "if (roster" + AT_NEW_LEVEL
+                            + ") { AtomicFile.write(file, new FileFormat(FORMAT.tag(), FORMAT.version() + 1),"
                             + " Json.write(List.of(roster))); } else { $0 }"),
             new Edit(
                     "server",
@@ -113,7 +106,8 @@ final class NextRelease {
         Path classes = Files.createDirectories(folder.resolve("classes"));
         for (Edit edit : EDITS) {
             Path copy = sources.resolve(edit.type().getSimpleName() + ".java");
-            Files.writeString(copy, edit.applyTo(Files.readString(Files.exists(copy) ? copy : edit.sourceIn(checkout))));
+            Files.writeString(
+                    copy, edit.applyTo(Files.readString(Files.exists(copy) ? copy : edit.sourceIn(checkout))));
         }
         String present = System.getProperty("java.class.path");
         String[] arguments = Stream.concat(

@@ -1,32 +1,32 @@
 package hushcount.bench.faults;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import hushcount.server.store.FileFormat;
-import hushcount.server.store.ChecksummedInput;
-import hushcount.cli.local.LocalCluster;
-import java.nio.file.Path;
-import hushcount.cli.admin.AdminCommand;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import hushcount.cli.local.LocalNode;
-import java.time.LocalDate;
-import java.util.List;
-import java.util.stream.Stream;
 import hushcount.bench.faults.history.Answer;
-import hushcount.server.settings.Durations;
-import hushcount.server.identity.Role;
-import hushcount.bench.faults.load.Nodes;
 import hushcount.bench.faults.history.History;
-import picocli.CommandLine;
+import hushcount.bench.faults.load.Nodes;
+import hushcount.cli.admin.AdminCommand;
 import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.Durations;
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.FileFormat;
 import hushcount.wire.Program;
-import java.time.ZoneOffset;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 
 /**
  * An operator who follows the manual: upgrades node by node, goes back, upgrades again and finalizes. A day's plan is frozen at 23:00 and
@@ -112,7 +112,9 @@ final class Rollout {
         old.start();
         trial.expect("the old release exits", () -> !old.isAlive());
         old.stop();
-        require(old.logTail().contains("has stored format " + NextRelease.LEVEL), "the old release refuses a finalized folder");
+        require(
+                old.logTail().contains("has stored format " + NextRelease.LEVEL),
+                "the old release refuses a finalized folder");
         start(0, next);
     }
 
@@ -181,7 +183,9 @@ final class Rollout {
 
     private void requireVersion(String version) {
         require(
-                releases().allMatch(release -> release.path("version").asString("").equals(version)),
+                releases()
+                        .allMatch(
+                                release -> release.path("version").asString("").equals(version)),
                 "every node runs " + version);
     }
 
@@ -203,7 +207,8 @@ final class Rollout {
 
     private boolean admin(String... arguments) {
         return new CommandLine(AdminCommand.class)
-                        .registerConverter(Duration.class, text -> Durations.parse(text).orElseThrow())
+                        .registerConverter(
+                                Duration.class, text -> Durations.parse(text).orElseThrow())
                         .execute(Stream.concat(Stream.of("--dir=" + cluster.directory()), Stream.of(arguments))
                                 .toArray(String[]::new))
                 == 0;

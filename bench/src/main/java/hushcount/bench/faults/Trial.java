@@ -1,6 +1,5 @@
 package hushcount.bench.faults;
 
-import java.util.function.IntPredicate;
 import hushcount.bench.faults.history.Answer;
 import hushcount.bench.faults.history.History;
 import hushcount.bench.faults.history.History.Rollback;
@@ -36,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -218,7 +218,8 @@ final class Trial implements AutoCloseable {
                 history.stalls.add("the Kafka connector never committed an offset");
             }
         }
-        readers.readEverything(time.now().published(), chosen, history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
+        readers.readEverything(
+                time.now().published(), chosen, history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
         return history.stalls.isEmpty();
     }
 

@@ -1,36 +1,28 @@
 package hushcount.bench.faults;
 
+import hushcount.bench.faults.judge.Judge;
+import hushcount.bench.faults.judge.Judge.Ruling;
+import hushcount.bench.faults.load.Nodes;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.settings.SettingsToml;
+import hushcount.server.store.Directories;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.time.Instant;
-import hushcount.server.store.Directories;
-import hushcount.server.settings.SettingsToml;
-import hushcount.cli.local.LocalCluster;
-import hushcount.cli.api.Failure;
-import hushcount.cli.api.Deadline;
-import hushcount.bench.fleet.BulkLoad;
-import hushcount.bench.faults.machine.Disks;
-import hushcount.bench.faults.load.Nodes;
-import hushcount.bench.faults.judge.Judge.Ruling;
-import hushcount.bench.faults.judge.Judge;
-import hushcount.bench.faults.judge.Findings.Promise;
-import hushcount.bench.faults.judge.Findings;
-import hushcount.bench.faults.history.History.Span;
-import hushcount.bench.faults.Saboteur.Outage;
-import hushcount.bench.faults.FaultOptions.Mode;
-import hushcount.bench.Figures;
-import picocli.CommandLine.Option;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** A {@link Rollout} under the fault checker's load. */
 @Command(
         name = "upgrade",
-        description = "Builds a next release, then upgrades to it, goes back, upgrades and finalizes, node by node under"
-                + " the fault checker's load. Exits with 1 on a violation.")
+        description =
+                "Builds a next release, then upgrades to it, goes back, upgrades and finalizes, node by node under"
+                        + " the fault checker's load. Exits with 1 on a violation.")
 public final class UpgradeBenchmark implements Callable<Integer> {
     private static final Instant START = Instant.parse("2026-03-05T22:00:00Z");
 

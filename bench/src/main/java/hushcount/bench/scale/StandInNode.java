@@ -1,9 +1,9 @@
 package hushcount.bench.scale;
 
-import hushcount.server.admin.NodeRelease;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -21,7 +21,6 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
-import hushcount.wire.Program;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;

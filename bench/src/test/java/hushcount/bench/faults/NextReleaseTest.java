@@ -1,9 +1,10 @@
 package hushcount.bench.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import java.io.IOException;
 import org.junit.jupiter.api.io.TempDir;
 
 class NextReleaseTest {

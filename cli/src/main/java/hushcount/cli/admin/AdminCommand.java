@@ -32,7 +32,13 @@ import tools.jackson.databind.JsonNode;
         name = "admin",
         header = "Change the cluster's nodes, tokens and settings.",
         description = "Needs an operator token. Every change is recorded in the audit log.",
-        subcommands = {TokenCommand.class, ConfigCommand.class, CatalogueCommand.class, MaintenanceCommand.class, UpgradeCommand.class})
+        subcommands = {
+            TokenCommand.class,
+            ConfigCommand.class,
+            CatalogueCommand.class,
+            MaintenanceCommand.class,
+            UpgradeCommand.class
+        })
 public final class AdminCommand {
     static final Duration POLL_PAUSE = Duration.ofMillis(250);
 

@@ -30,7 +30,8 @@ record CertificateSwap(Api api, Path authorityKey) {
     void swap(NodeAddress node) throws IOException {
         Path authority = authorityKey.resolveSibling(TlsFiles.AUTHORITY);
         if (!Files.exists(authority)) {
-            throw new Failure("it works until you put the cluster's ca.pem beside " + authorityKey + " and restore again");
+            throw new Failure(
+                    "it works until you put the cluster's ca.pem beside " + authorityKey + " and restore again");
         }
         Path fresh = Files.createTempDirectory("hushcount-certificate");
         try {

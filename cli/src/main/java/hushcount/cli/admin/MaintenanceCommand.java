@@ -1,36 +1,41 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.MaintenanceStatus;
+import hushcount.server.admin.Status;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import hushcount.server.admin.AdminRequest;
-import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
-import hushcount.server.identity.Role;
-import hushcount.cli.api.Table;
-import hushcount.cli.api.Failure;
-import hushcount.cli.api.Deadline;
-import hushcount.cli.api.Api;
-import hushcount.server.admin.Status;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.ParentCommand;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
 
 @Command(
         name = "maintenance",
         header = "Mark nodes that are to be stopped for a while.",
-        description = "A marked node hands over what it leads, and its copies are not rebuilt elsewhere while it is away.")
+        description =
+                "A marked node hands over what it leads, and its copies are not rebuilt elsewhere while it is away.")
 final class MaintenanceCommand {
     @ParentCommand
     AdminCommand admin = new AdminCommand();
 
     /** The nodes that an order is about. */
     static final class Choice {
-        @Parameters(paramLabel = "NODE", arity = "0..*", split = ",", hideParamSyntax = true, description = "The nodes, such as n2.")
+        @Parameters(
+                paramLabel = "NODE",
+                arity = "0..*",
+                split = ",",
+                hideParamSyntax = true,
+                description = "The nodes, such as n2.")
         List<String> nodes = List.of();
 
         @Option(names = "--zone", paramLabel = "ZONE", description = "Every node of that zone.")
@@ -58,9 +63,17 @@ final class MaintenanceCommand {
             description = "It refuses nodes without which a shard or the controller would have no majority.")
     void begin(
             @Mixin Choice choice,
-            @Option(names = "--for", paramLabel = "TIME", defaultValue = "1h", description = "When the mark ends by itself, in at most 24h (default: 1h).")
+            @Option(
+                            names = "--for",
+                            paramLabel = "TIME",
+                            defaultValue = "1h",
+                            description = "When the mark ends by itself, in at most 24h (default: 1h).")
                     Duration length,
-            @Option(names = "--wait", paramLabel = "TIME", defaultValue = "10m", description = "How long to wait for the other copies (default: 10m).")
+            @Option(
+                            names = "--wait",
+                            paramLabel = "TIME",
+                            defaultValue = "10m",
+                            description = "How long to wait for the other copies (default: 10m).")
                     Duration patience)
             throws IOException {
         Api cluster = admin.connection.api(Role.OPERATOR);

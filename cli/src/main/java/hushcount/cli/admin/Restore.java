@@ -2,12 +2,12 @@ package hushcount.cli.admin;
 
 import static hushcount.cli.admin.DayFolder.nameOf;
 
-import hushcount.server.identity.NodeAddress;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.DayBackups.RestoredController;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.store.AuthenticatedStream;
 import hushcount.server.store.BackupCipher;
 import hushcount.server.tls.Certificates;

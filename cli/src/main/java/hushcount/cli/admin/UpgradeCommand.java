@@ -1,28 +1,24 @@
 package hushcount.cli.admin;
 
-import tools.jackson.databind.DeserializationFeature;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.api.Table;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
-import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
 import hushcount.server.admin.UpgradeStatus;
-import hushcount.server.identity.Role;
-import hushcount.cli.api.Table;
-import hushcount.cli.api.Failure;
-import hushcount.cli.api.Deadline;
-import hushcount.cli.api.Api;
-import hushcount.server.admin.Status;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.ParentCommand;
-import picocli.CommandLine.Option;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.DeserializationFeature;
 
 @Command(
         name = "upgrade",
         header = "Show or finalize a rolling upgrade.",
-        description = "Until it is finalized, a new release writes and plans as the old one did, and the old one can run again.")
+        description =
+                "Until it is finalized, a new release writes and plans as the old one did, and the old one can run again.")
 final class UpgradeCommand {
     @ParentCommand
     AdminCommand admin = new AdminCommand();
@@ -46,9 +42,14 @@ final class UpgradeCommand {
     @Command(
             name = "finalize",
             header = "Raise the cluster to the level of the release that all nodes run.",
-            description = "The old release can never run on these folders again. New rules begin with the next day that is planned.")
+            description =
+                    "The old release can never run on these folders again. New rules begin with the next day that is planned.")
     void finalizeUpgrade(
-            @Option(names = "--wait", paramLabel = "TIME", defaultValue = "2m", description = "How long to wait for the nodes (default: 2m).")
+            @Option(
+                            names = "--wait",
+                            paramLabel = "TIME",
+                            defaultValue = "2m",
+                            description = "How long to wait for the nodes (default: 2m).")
                     Duration patience)
             throws IOException {
         Deadline deadline = Deadline.after(patience);

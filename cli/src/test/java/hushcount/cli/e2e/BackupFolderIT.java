@@ -242,7 +242,8 @@ class BackupFolderIT {
             reply(
                     exchange,
                     200,
-                    Json.write(new DayBackups.RestoredController(Instant.EPOCH, false, false, Map.of(), List.of(), List.of())));
+                    Json.write(new DayBackups.RestoredController(
+                            Instant.EPOCH, false, false, Map.of(), List.of(), List.of())));
         }
     }
 

@@ -1,13 +1,13 @@
 package hushcount.cli.e2e;
 
-import hushcount.fixtures.LoopDisk;
-import java.time.Instant;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.CleanupMode;
 import hushcount.fixtures.Lengthy;
+import hushcount.fixtures.LoopDisk;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A lone node's folder is a Btrfs subvolume, whose snapshots keep every inode and birth time. Needs the right to mount. */
 @Lengthy
@@ -35,7 +35,9 @@ class SnapshotIT {
             drill.playMinute();
 
             drill.restartAll(node -> LoopDisk.run(
-                    "mv \"$1\" \"$2.newer\" && mv \"$2\" \"$1\"", node.directory().root(), snapshot));
+                    "mv \"$1\" \"$2.newer\" && mv \"$2\" \"$1\"",
+                    node.directory().root(),
+                    snapshot));
             drill.awaitWithheld("are copies");
             drill.assertTakesNoEvents();
             drill.abandonToday();

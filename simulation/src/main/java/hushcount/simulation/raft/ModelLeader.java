@@ -1,7 +1,5 @@
 package hushcount.simulation.raft;
 
-import java.util.Objects;
-import java.util.Comparator;
 import hushcount.server.raft.BusyException;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
@@ -12,10 +10,12 @@ import hushcount.server.raft.standing.ReplicaStanding;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -140,7 +140,8 @@ final class ModelLeader {
                         && isHeard(followers.get(node))
                         && followers.get(node).appliedIndex >= 0)
                 // One whose disk hangs still answers, but never has the committed entries.
-                .min(Comparator.comparing(node -> Objects.requireNonNull(followers.get(node)).matchIndex < replica.commitIndex()))
+                .min(Comparator.comparing(
+                        node -> Objects.requireNonNull(followers.get(node)).matchIndex < replica.commitIndex()))
                 .ifPresent(this::handOver);
     }
 

@@ -1,9 +1,9 @@
 package hushcount.simulation.raft;
 
-import hushcount.server.raft.Continuity;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;

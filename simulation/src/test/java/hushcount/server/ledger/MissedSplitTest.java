@@ -3,11 +3,6 @@ package hushcount.server.ledger;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.util.Set;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.ledger.Fixtures.Event;
@@ -23,14 +18,19 @@ import hushcount.simulation.raft.ModelHost;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A split's child acknowledges an event on two nodes, and the disk of one, b, is emptied. Whether the child may go on

@@ -2,7 +2,6 @@ package hushcount.bench.faults.load;
 
 import static hushcount.bench.faults.history.History.DAY_MINUTES;
 
-import java.util.function.IntPredicate;
 import hushcount.bench.faults.history.Answer;
 import hushcount.bench.faults.history.Format;
 import hushcount.bench.faults.history.History;
@@ -33,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;

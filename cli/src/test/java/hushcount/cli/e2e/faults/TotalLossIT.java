@@ -5,12 +5,6 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.peer.PeerMethod;
-import hushcount.server.tls.TlsFiles;
-import hushcount.rpc.RpcConnection;
-import java.util.function.Supplier;
-import java.net.InetSocketAddress;
-import javax.net.ssl.SSLContext;
 import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Cli;
 import hushcount.cli.e2e.Drill;
@@ -19,14 +13,20 @@ import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
+import hushcount.rpc.RpcConnection;
 import hushcount.server.identity.Role;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.store.Directories;
+import hushcount.server.tls.TlsFiles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -211,9 +211,11 @@ class TotalLossIT {
                         thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE).join();
                 assertThat(ask.get()).isNotEmpty();
                 assertThat(drill.run("admin", "restore", backups).ok()).contains("admin replace n3", "are refused");
-                drill.await("the refusal", () -> thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE)
-                        .handle((_, failure) -> String.valueOf(failure).contains("not valid"))
-                        .join());
+                drill.await(
+                        "the refusal",
+                        () -> thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE)
+                                .handle((_, failure) -> String.valueOf(failure).contains("not valid"))
+                                .join());
             }
             drill.run("admin", "begin").ok();
             drill.run("admin", "give-up-days").ok();
