@@ -259,6 +259,7 @@ final class SimulatedNode {
                     (members, others, _) -> peers.know(members, others),
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
                     HeapLender.UNLIMITED,
+                    world.judgeOnce,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));

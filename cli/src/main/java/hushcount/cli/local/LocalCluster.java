@@ -11,6 +11,7 @@ import hushcount.cli.setup.PrivateFiles;
 import hushcount.client.HushcountClient;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
@@ -68,6 +69,7 @@ public final class LocalCluster implements AutoCloseable {
         private int nodes = 3;
         private @Nullable Integer port;
         private Settings settings = Settings.DEFAULT;
+        private @Nullable Ceiling ceiling;
         private @Nullable Instant testClock;
         private boolean tls;
         private List<String> javaOptions = List.of();
@@ -94,6 +96,11 @@ public final class LocalCluster implements AutoCloseable {
 
         public Builder settings(Settings first) {
             settings = first;
+            return this;
+        }
+
+        public Builder ceiling(@Nullable Ceiling limit) {
+            ceiling = limit;
             return this;
         }
 
@@ -128,7 +135,7 @@ public final class LocalCluster implements AutoCloseable {
                 ClusterDirectory directory = new ClusterDirectory(dir);
                 boolean resuming = directory.exists();
                 if (!resuming) {
-                    directory.create(addresses(), settings, testClock, !tls);
+                    directory.create(addresses(), settings, ceiling, testClock, !tls);
                 }
                 cluster = new LocalCluster(this, directory, lock);
                 cluster.launch(resuming);

@@ -6,9 +6,7 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
-import hushcount.server.counter.query.CounterReader;
-import hushcount.server.read.Catalogues;
-import hushcount.server.read.Listings;
+import hushcount.server.read.Access;
 import hushcount.server.read.Selection;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
@@ -34,14 +32,12 @@ final class ReleaseStream {
 
     private final ClusterView views;
     private final Releases releases;
-    private final CounterReader counters;
-    private final Catalogues catalogues;
+    private final Access access;
 
-    ReleaseStream(ClusterView views, Releases releases, CounterReader counters, Catalogues catalogues) {
+    ReleaseStream(ClusterView views, Releases releases, Access access) {
         this.views = views;
         this.releases = releases;
-        this.counters = counters;
-        this.catalogues = catalogues;
+        this.access = access;
     }
 
     List<Route> routes() {
@@ -58,7 +54,7 @@ final class ReleaseStream {
         if (selection == null) {
             query.requireNoMore();
         } else {
-            selection.checkIn(releases.view(), from, catalogues.current());
+            selection.checkIn(releases.view(), from, access.catalogue(exchange.token()));
         }
         Reply reply = exchange.reply();
         reply.requireChunks();
@@ -117,11 +113,7 @@ final class ReleaseStream {
     private long writeRows(Exchange exchange, Release release, Selection selection)
             throws IOException, InterruptedException {
         awaitRoom(exchange);
-        long rows = new Listings(
-                        Environment.SYSTEM,
-                        counters.forRequest(release.minute()),
-                        catalogues.current(),
-                        new ReadRoom(exchange))
+        long rows = access.listings(exchange.token(), release.minute(), new ReadRoom(exchange))
                 .all(release, selection, true)
                 .writeTo(exchange.reply(), RowFormat.NDJSON);
         exchange.reply().endTurn();

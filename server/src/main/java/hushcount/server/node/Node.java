@@ -7,6 +7,7 @@ import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.host.RatisHost;
@@ -80,6 +81,7 @@ public final class Node implements AutoCloseable {
                 peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
+                LedgerLimits.ifSwitchedOn(),
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));

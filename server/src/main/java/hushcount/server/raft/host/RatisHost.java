@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.LogEnd;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
@@ -21,6 +22,7 @@ import hushcount.server.raft.run.ReplicaParts;
 import hushcount.server.raft.run.Snapshotter;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.ReplicaStanding;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -94,6 +96,9 @@ public final class RatisHost implements RaftHost {
         if (replica == null) {
             var link = new GroupLink(peers, groupId, tuning);
             var files = files(link);
+            if (machine instanceof ErasableEntries entries) {
+                files.log().encrypt(entries);
+            }
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
             var gate = new Gate(
                     Environment.SYSTEM,
@@ -159,6 +164,11 @@ public final class RatisHost implements RaftHost {
     public void remove(long groupId) throws IOException {
         stop(groupId);
         files(new GroupLink(peers, groupId, tuning)).delete();
+    }
+
+    @Override
+    public void destroyKeysBefore(int day) throws IOException {
+        DayKeys.destroyBefore(directory, day);
     }
 
     @Override

@@ -40,7 +40,9 @@ class ProposerTest {
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     private long wallMillis = T0;
-    private final Proposer proposer = new Proposer(withStagedWallClock(), replicaThatNeverCommits(), () -> {});
+    private final Replica replica = replicaThatNeverCommits();
+    private final Proposer proposer =
+            new Proposer(withStagedWallClock(), replica, Proposer.Log.ofEvents(replica), () -> {});
 
     @Test
     void aLonePartGoesAtOnceAndThoseBehindItMerge() {
