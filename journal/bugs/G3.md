@@ -16,6 +16,8 @@
 **Fix.** The cluster keeps a bookmark for each group and partition, with the topic's id (`Bookmarks`). The connector saves it at its start, every 10 s and at its end. Most of the controller's nodes sync it, and a read asks every node and needs most of those.
 A group without offsets starts at the lesser of its bookmark and the partition's first offset, so the usual check finds the gap, and deleting a group still reads the topic again.
 
+A review found that the bookmarks' order went by the saving node's clock alone. One save through a node whose clock was ahead would have stood until that time came, and counted records would have been reported as deleted unread. A save now always follows what a node holds.
+
 **Limits.** After a kill the bookmark is up to 10 s old, so a gap can be reported too large. Bookmarks are not in backups, and are lost if every node that had one is replaced while the connector is stopped. A node keeps those of the 20,000 partitions that were saved last.
 
 **Tests.** `ConnectorIT.whatIsDeletedUnreadAfterTheGroupsOffsetsHaveExpiredIsAGapButNotToANewGroup`, `aGroupThatHadReadAllThatIsDeletedHasNoGapAndReadsTheRestAgain` and `BookmarksTest`.

@@ -80,6 +80,9 @@ final class IngestEndpoints {
         } catch (JacksonException e) {
             throw new Refusal(400, "The body is no list of bookmarks: " + Json.explain(e));
         }
+        if (places == null) {
+            throw new Refusal(400, "The body is no list of bookmarks.");
+        }
         ingest.bookmarks().save(places);
         exchange.reply().json(places);
     }

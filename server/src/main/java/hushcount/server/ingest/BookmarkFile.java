@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,11 @@ final class BookmarkFile {
 
     record Entries(List<Entry> entries) {}
 
-    private record Partition(String reader, int number) {}
+    private record Partition(String reader, int number) {
+        static Partition of(Entry entry) {
+            return new Partition(entry.place().reader(), entry.place().partition());
+        }
+    }
 
     private final Path file;
 
@@ -36,10 +42,15 @@ final class BookmarkFile {
         this.file = file;
     }
 
+    /** An entry always counts as later than the one that it replaces, which a node with a wrong clock may have dated years ahead. */
     synchronized void add(Entries added) {
         try {
-            List<Entry> all = new ArrayList<>(added.entries());
-            all.addAll(read());
+            List<Entry> all = new ArrayList<>(read());
+            Map<Partition, Long> replaced = all.stream().collect(Collectors.toMap(Partition::of, Entry::savedMillis));
+            for (Entry entry : added.entries()) {
+                long earliest = replaced.getOrDefault(Partition.of(entry), Long.MIN_VALUE) + 1;
+                all.add(new Entry(entry.place(), Math.max(entry.savedMillis(), earliest)));
+            }
             List<Entry> kept = newestOfEach(all).stream().limit(MOST_ENTRIES).toList();
             AtomicFile.write(file, FORMAT, Json.write(new Entries(kept)));
         } catch (IOException e) {
@@ -62,8 +73,7 @@ final class BookmarkFile {
         Set<Partition> seen = new HashSet<>();
         return entries.stream()
                 .sorted(Comparator.comparingLong(Entry::savedMillis).reversed())
-                .filter(entry -> seen.add(
-                        new Partition(entry.place().reader(), entry.place().partition())))
+                .filter(entry -> seen.add(Partition.of(entry)))
                 .toList();
     }
 

@@ -93,6 +93,13 @@ class IngestTest extends WithStagedNode {
     }
 
     @Test
+    void aNullInPlaceOfBookmarksIsRefused() throws Exception {
+        StagedNode.Answer answer = node.post("ingest", "/v1/ingest/bookmarks", "application/json", "null");
+
+        assertThat(answer.status()).isEqualTo(400);
+    }
+
+    @Test
     void aBodyWithoutATypeIsToldTheTypes() throws Exception {
         StagedNode.Answer answer =
                 node.send(node.request("ingest", "/v1/events").POST(BodyPublishers.ofString(event("1"))));

@@ -91,6 +91,19 @@ class BookmarksTest {
                 .containsExactly(rewound);
     }
 
+    @Test
+    void aPlaceThatAWrongClockDatedAheadIsReplacedByTheNextOne() {
+        var ahead = new BookmarkFile.Entries(List.of(new BookmarkFile.Entry(FIRST, Long.MAX_VALUE / 2)));
+        controller.forEach(node -> new BookmarkFile(folder.resolve(node)).add(ahead));
+        Place next = new Place("group", 0, "topic", 500);
+
+        down = Set.of("n1");
+        nodes.get("n4").save(new Places(List.of(next)));
+        down = Set.of("n2");
+
+        assertThat(nodes.get("n4").of("group").places()).containsExactly(next);
+    }
+
     private final class Network implements Peers {
         private final String self;
 
