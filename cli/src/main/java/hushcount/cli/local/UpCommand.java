@@ -8,6 +8,7 @@ import hushcount.cli.setup.CreationOptions;
 import hushcount.cli.setup.Hosts;
 import hushcount.formats.Json;
 import hushcount.server.admin.Status;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
@@ -64,6 +65,7 @@ public final class UpCommand implements Callable<Integer> {
                 .nodes(nodes == null ? DEFAULT_NODES : nodes)
                 .port(port == null ? Hosts.DEFAULT_PORT : port)
                 .settings(settings)
+                .ceiling(creation.ceiling())
                 .testClock(creation.testClock())
                 .patience(START_PATIENCE)
                 .start()) {
@@ -104,7 +106,7 @@ public final class UpCommand implements Callable<Integer> {
         }
     }
 
-    private void explainResuming(Genesis genesis, Settings settings) {
+    private void explainResuming(Genesis genesis, Settings settings) throws IOException {
         if (creation.testClock() != null && !genesis.onTestClock()) {
             throw new Failure(dir + " holds a cluster on the real clock, which can never become a test cluster."
                     + " Leave out --test-clock, or give another --dir.");
@@ -115,6 +117,10 @@ public final class UpCommand implements Callable<Integer> {
         }
         if (port != null && port != genesis.nodes().getFirst().port()) {
             System.err.println("--port is ignored: a node keeps its ports.");
+        }
+        Ceiling asked = creation.ceiling();
+        if (asked != null && !asked.equals(genesis.ceiling())) {
+            throw new Failure("this cluster was created with another ceiling, or none, and that never changes");
         }
         if (creation.hasConfig() && !settings.equals(genesis.settings())) {
             System.err.println("--config is ignored: 'admin config apply' changes a cluster's settings.");

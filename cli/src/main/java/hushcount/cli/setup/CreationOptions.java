@@ -1,6 +1,7 @@
 package hushcount.cli.setup;
 
 import hushcount.cli.api.Failure;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -29,6 +30,31 @@ public final class CreationOptions {
                     + " only by 'admin clock'. Only a test cluster accepts an epsilon above 20.")
     @Nullable
     Instant testClock;
+
+    @Option(
+            names = "--max-epsilon",
+            paramLabel = "EPSILON",
+            description = "A ceiling on privacy.epsilon, which no operator can raise later.")
+    @Nullable
+    Double maxEpsilon;
+
+    @Option(names = "--max-delta", paramLabel = "DELTA", description = "The same for privacy.delta.")
+    @Nullable
+    Double maxDelta;
+
+    /** Null if none is asked for. The first settings must be under it. */
+    public @Nullable Ceiling ceiling() throws IOException {
+        if (maxEpsilon == null && maxDelta == null) {
+            return null;
+        }
+        try {
+            Ceiling ceiling = new Ceiling(maxEpsilon, maxDelta);
+            ceiling.check(settings());
+            return ceiling;
+        } catch (IllegalArgumentException e) {
+            throw Failure.misuse(String.valueOf(e.getMessage()));
+        }
+    }
 
     public boolean hasConfig() {
         return config != null;

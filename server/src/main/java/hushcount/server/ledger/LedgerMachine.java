@@ -3,11 +3,13 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.legacy.LedgerFile;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
-import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.raft.Replica;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.Directories;
@@ -24,11 +26,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
-final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
-    private static final String IMAGE_FILE = "ledger";
-
+final class LedgerMachine implements ShardMachine {
     /** What the machine needs of its node. It holds its lock while it calls these. */
-    interface Surroundings {
+    interface Surroundings extends SnapshotRoom {
         void chunkAdded();
 
         /** Without the lock. */
@@ -38,12 +38,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         boolean admitsLoad(int shard, long bytes);
 
         void loadEnded(int shard);
-
-        /** Without the lock. The same for a snapshot from another node, and the disk. */
-        boolean admitsCopy(int shard, long bytes, long replacedBytes);
-
-        /** Without the lock. */
-        void copyEnded(int shard);
 
         /** The standing shows a new seal, whose sum a release waits for. */
         void sealed();
@@ -118,30 +112,53 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.halves = new SplitCopier(genesis, scratch, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
-    boolean beginsAt(Origin other) {
+    @Override
+    public Proposer.Log logOn(Replica replica) {
+        return Proposer.Log.ofEvents(replica);
+    }
+
+    @Override
+    public boolean beginsAt(Origin other) {
         return origin.firstMinute() == other.firstMinute();
     }
 
-    Outbox outbox() {
+    @Override
+    public Outbox outbox() {
         return outbox;
     }
 
-    /** Null while the machine has no state. */
-    @Nullable
-    Standing standing() {
+    @Override
+    public @Nullable Standing standing() {
         return standing;
     }
 
-    long fenceFloor() {
+    @Override
+    public long fenceFloor() {
         return fenceFloor;
     }
 
-    long listenerBytes() {
+    @Override
+    public long neededBytes() {
         return listenerBytes;
     }
 
-    /** About the size of a snapshot's image. */
-    long imageBytes() {
+    @Override
+    public boolean isWarmingUp() {
+        return false;
+    }
+
+    @Override
+    public boolean isBehind() {
+        return false;
+    }
+
+    @Override
+    public long listenerBytes() {
+        return listenerBytes;
+    }
+
+    @Override
+    public long imageBytes() {
         return listenerBytes - heldArchiveBytes + archivedBytes;
     }
 
@@ -263,8 +280,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         }
     }
 
-    /** See {@link Horizon#firstKeptDay}. */
-    void keepFrom(int day) {
+    @Override
+    public void keepFrom(int day) {
         firstKeptDay = day;
     }
 
@@ -273,7 +290,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         int day = firstKeptDay;
         return Minutes.day(origin.firstMinute()) < day
                 && (snapshot.isEmpty()
-                        || LedgerFile.standingIn(stateFile(snapshot.get())).firstKeptDay() < day);
+                        || LedgerFile.standingIn(LedgerFile.in(snapshot.get())).firstKeptDay() < day);
     }
 
     /** The outbox stays, since its rows are committed and counters may still need them. */
@@ -350,7 +367,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     @Override
     public boolean mayLoad(Optional<Path> snapshot) throws IOException {
         // If the file is missing, the restore finds the damage.
-        Optional<Path> file = snapshot.map(LedgerMachine::stateFile).filter(Files::exists);
+        Optional<Path> file = snapshot.map(LedgerFile::in).filter(Files::exists);
         long archived = file.isPresent() ? ArchivedBytes.read(snapshot.orElseThrow()) : 0;
         long bytes = file.isPresent() ? Math.max(0, Files.size(file.get()) - archived) : 0;
         if (putOffBytes == 0) {
@@ -375,8 +392,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         surroundings.copyEnded(shard);
     }
 
-    /** Whether the last snapshot that was offered did not fit on the disk. */
-    boolean lacksDisk() {
+    @Override
+    public boolean lacksDisk() {
         return lacksDisk;
     }
 
@@ -396,7 +413,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         close();
     }
 
-    /** Frees the state and deletes the outbox. */
     @Override
     public void close() throws IOException {
         try {
@@ -456,18 +472,14 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     }
 
     private Ledger load(Path snapshot) throws IOException {
-        Path file = stateFile(snapshot);
-        Optional<Ledger> inMemory = file.endsWith(Seed.FILE) ? surroundings.claimFirstState(shard) : Optional.empty();
+        Path file = LedgerFile.in(snapshot);
+        Optional<Ledger> inMemory =
+                file.endsWith(LedgerFile.SEED) ? surroundings.claimFirstState(shard) : Optional.empty();
         return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, file);
     }
 
-    private static Path stateFile(Path snapshot) {
-        Path seed = snapshot.resolve(Seed.FILE);
-        return Files.exists(seed) ? seed : snapshot.resolve(IMAGE_FILE);
-    }
-
     private void write(Image image, Path snapshot) throws IOException {
-        try (var out = new LedgerFile(snapshot.resolve(IMAGE_FILE))) {
+        try (var out = new LedgerFile(snapshot.resolve(LedgerFile.IMAGE))) {
             for (byte[] piece = next(image); piece != null; piece = next(image)) {
                 out.add(piece);
             }

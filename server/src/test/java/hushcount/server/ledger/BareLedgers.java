@@ -58,6 +58,9 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     final MemoryNetwork network;
     volatile long freeBytes = Long.MAX_VALUE;
 
+    /** For the nodes that start from now on. */
+    Optional<LedgerLimits> judgeOnce;
+
     private final Environment env;
     private final Hosts hosts;
     private final Path root;
@@ -65,15 +68,26 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     /** On real Raft. */
     BareLedgers(Path root, List<String> members) throws IOException {
+        this(root, members, LedgerLimits.ifSwitchedOn());
+    }
+
+    BareLedgers(Path root, List<String> members, Optional<LedgerLimits> judgeOnce) throws IOException {
         this(
                 Environment.SYSTEM,
                 (directory, peers, copier) -> new RatisHost(directory, peers, copier, new PrometheusRegistry()),
                 root,
-                members);
+                members,
+                judgeOnce);
     }
 
     /** Starts those nodes, with shard 1 on all of them. */
     BareLedgers(Environment env, Hosts hosts, Path root, List<String> members) throws IOException {
+        this(env, hosts, root, members, LedgerLimits.ifSwitchedOn());
+    }
+
+    private BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, Optional<LedgerLimits> judgeOnce)
+            throws IOException {
+        this.judgeOnce = judgeOnce;
         this.env = env;
         this.hosts = hosts;
         network = new MemoryNetwork(env);
@@ -106,6 +120,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 views,
                 new TestClock(0, () -> current().progress()),
                 new DiskGuard(() -> freeBytes, 0),
+                judgeOnce,
                 new PrometheusRegistry());
         nodes.put(id, new Node(copier, raft, service));
     }

@@ -16,6 +16,7 @@ import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Policy;
 import hushcount.server.control.state.Savepoints;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Grant;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
@@ -36,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -396,15 +398,20 @@ public record Administration(
                         .with(state.policy().withoutRevoked(token)),
                 "create-token " + token.name() + " for role "
                         + token.role().name().toLowerCase(Locale.ROOT)
-                        + (token.expires() == null ? "" : " until " + token.expires()),
+                        + (token.expires() == null ? "" : " until " + token.expires())
+                        + (token.grant().equals(Grant.USUAL) ? "" : " with " + token.grant()),
                 answer);
     }
 
     private static Map<String, Object> describe(Token token) {
-        Instant expires = token.expires();
-        return expires == null
-                ? Map.of("name", token.name(), "role", token.role())
-                : Map.of("name", token.name(), "role", token.role(), "expires", expires);
+        Map<String, Object> members = new TreeMap<>(Map.of("name", token.name(), "role", token.role()));
+        if (token.expires() != null) {
+            members.put("expires", token.expires());
+        }
+        if (!token.grant().equals(Grant.USUAL)) {
+            members.put("grant", token.grant());
+        }
+        return members;
     }
 
     private Decision revokeToken(String name) {
