@@ -162,3 +162,35 @@ listener, every third minute and one draw of the noise. Where a flag is lost, th
 
 Look-up time was not measured again with known keys. One that nobody played has an entry, so it is sought under its own ordinal, at the same one seek a run.
 I read the rules for shrunk groups and `declare-dead` only as far as to see that a release still needs a majority of witnesses.
+
+## A fourth review: delays, scopes, estimator 4 and the new ledger
+
+A model that wrote none of this code read it, and ran clusters of one node on a test clock. Nothing here was run under faults or on several nodes.
+
+### What held
+
+| Claim | How it was checked |
+|---|---|
+| One listener adds at most ⌈log₄(1 + points)⌉ events to the delay sample, and at most 5 to tier 5. The shares add up to 1. | Read, for fixed and self-set caps. Only the main key's counted events are sampled for delays, so rollups and refusals add none. |
+| Days before estimator 4 keep their scales and the order of their rows | Read |
+| An outage across midnight is marked in series, sums, groups, movers, risers and downloads | Run without estimates, with `lookups = "listed"` at 2,000 points, and with preferred keys allowed |
+| `unconfirmed` is the same in downloads, look-ups and series, and tops leave out exactly those rows | Run at epsilon 2: 1,963 rows, of which 506 were unconfirmed. None of them was an unplayed key. |
+| Estimator 4 gives the same figures in downloads, look-ups and series, and after the day is archived | Run under both kinds of `lookups`, after finding 1 was fixed |
+| No listing names what lies outside a scope or under the embargo | Run: 243 requests for each of 5 tokens, with four rollups |
+| A label's token gets the same answer for a rival's, an embargoed and a made-up name | Run for look-ups, series, groups and movers |
+| The ceiling refuses settings, and reaches an added node's `node.json` | Run |
+| Short fingerprints and coarse minutes never undercharge, and the new ledger keeps its rules 1 to 4 | Read. Of its files, only checkpoints and encryption were read. |
+
+### Findings
+
+| | Finding | What was done |
+|---|---|---|
+| 1 | A draft of estimator 4 cached counts by a key's ordinal, which an archive changes. After midnight a download's estimates came from other keys' exact counts: 168 cells of 120 rows differed from the look-up's. | Fixed before it was merged. The cache goes by the key. |
+| 2 | A token for a region got 404 for an embargoed album, and 200 for a made-up one. | Fixed |
+| 3 | A token for one track got other tracks' ids in its refusals. | Fixed |
+| 4 | The bound on timed look-ups assumed that more than 100 keys tell no more. The random wait stops growing there and the signal does not, so by calculation 1,000 keys give a guess that is right 99% of the time. | Open, as N10 |
+| 5 | Risers over several days, and the tracks that stand in for a new rollup, were looked up without counting against a token's limit. | Both count now. |
+| 6 | A scope on a field of the main key hides the token's own titles. A hidden rollup row tells that an artist has a record elsewhere. A guessed name reads an embargoed rollup row. | Stated in the manual's page on access |
+| 7 | The new ledger forces no checkpoint when a day ends, so the day's last effects are never audited. No copy checks the rows of reserved keys. | Open, and no node uses that ledger yet |
+| 8 | In the new ledger a seal passes events that wait for an id's look-up. So one listener's resend can move others' events into the next minute, which A1 excludes. | Open. Before nodes use it, the seal must wait, or A1 must name this. |
+| 9 | A connector's bookmark that a wrong clock had dated ahead was never replaced. | Fixed ([G3](bugs/G3.md)) |
