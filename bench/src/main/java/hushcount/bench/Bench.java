@@ -7,6 +7,7 @@ import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
+import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             SimulateBenchmark.class,
             SlotsBenchmark.class,
             TallyCheck.class,
+            UpgradeBenchmark.class,
         })
 public final class Bench {
     private Bench() {}

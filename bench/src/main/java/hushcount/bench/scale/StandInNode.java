@@ -3,6 +3,7 @@ package hushcount.bench.scale;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -20,7 +21,6 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
-import hushcount.wire.Program;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -44,7 +44,7 @@ final class StandInNode implements AutoCloseable {
         peers = new PeerNetwork(
                 self, new InetSocketAddress(address.host(), address.peerPort()), TlsFiles.load(directory.tls()));
         link = new ControllerLink(
-                Environment.SYSTEM, peers, new RosterKeeper(config, directory.roster(), peers, peers::know), directory);
+                Environment.SYSTEM, peers, new RosterKeeper(config, directory.roster(), peers, peers), directory);
         link.onChange(this::noteRelease);
     }
 
@@ -81,7 +81,7 @@ final class StandInNode implements AutoCloseable {
         if (view == null) {
             return new NodeReport(
                     self,
-                    Program.VERSION,
+                    NodeRelease.NEWEST,
                     List.of(),
                     false,
                     false,
@@ -97,7 +97,7 @@ final class StandInNode implements AutoCloseable {
         int over = Minutes.of(System.currentTimeMillis()) - 1;
         return new NodeReport(
                 self,
-                Program.VERSION,
+                NodeRelease.NEWEST,
                 List.of(),
                 false,
                 false,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.identity.NodeAddress;
@@ -111,7 +112,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 null);
         return new NodeReport(
                 "n1",
-                "",
+                NodeRelease.NEWEST,
                 List.of(),
                 false,
                 false,

@@ -17,6 +17,7 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
@@ -175,7 +176,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             stateOf(node.id()),
                             nodeReports
                                     .report(node.id())
-                                    .map(NodeReport::version)
+                                    .map(report -> report.release().version())
                                     .orElse(null),
                             ledgerCopies,
                             led,
@@ -204,6 +205,8 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return Stream.of(
                         incompatibleCallers(),
                         revokedMembers(),
+                        maintenance(),
+                        unfinishedUpgrade(),
                         lostDays(),
                         daysInDoubt(),
                         unknownDays(),
@@ -227,8 +230,27 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private Stream<String> revokedMembers() {
         return state.policy().revokedMembers().stream()
                 .map(node -> node
-                        + " had been removed, and its certificate works until it has left again; run `hushcount admin replace "
+                        + (state.topology().roster().certifiedFrom().containsKey(node)
+                                ? " had been removed, and the cluster needs it until another node takes its place"
+                                : " had been removed, and its certificate works until `hushcount admin restore` has run to its end")
+                        + "; run `hushcount admin replace "
                         + node + " HOST`");
+    }
+
+    private Stream<String> maintenance() {
+        Map<String, Instant> marks = state.topology().roster().maintenance();
+        return marks.entrySet().stream()
+                .limit(1)
+                .map(first -> first.getKey() + andMore(marks.size()) + ": under maintenance until " + first.getValue()
+                        + ", so no copy there is rebuilt; end it with `hushcount admin maintenance end`");
+    }
+
+    private Stream<String> unfinishedUpgrade() {
+        Level level = state.topology().roster().level();
+        return level.ordered() == level.current()
+                ? Stream.of()
+                : Stream.of("the upgrade to level " + level.ordered()
+                        + " waits until every node has marked its folder; `hushcount admin upgrade show` names them");
     }
 
     private Stream<String> daysInDoubt() {

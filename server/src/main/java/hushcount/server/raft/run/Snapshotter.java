@@ -9,6 +9,7 @@ import hushcount.server.raft.log.SnapshotFacts;
 import hushcount.server.raft.log.SnapshotLabel;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.DiskSpace;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -186,7 +187,11 @@ public final class Snapshotter {
     }
 
     private long usableBytes() {
-        return files.directory().toFile().getUsableSpace();
+        try {
+            return new DiskSpace(files.directory()).usableBytes();
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     private void purgeWhatIsDue(EntryLog log) throws IOException {
