@@ -7,12 +7,14 @@ import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
+import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
+import hushcount.bench.slots.SlotsBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -49,7 +51,9 @@ import picocli.CommandLine.ScopeType;
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
             SimulateBenchmark.class,
+            SlotsBenchmark.class,
             TallyCheck.class,
+            UpgradeBenchmark.class,
         })
 public final class Bench {
     private Bench() {}

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 
 /** An operator's request. {@code POST /v1/admin/ACTION} takes the record's fields as its body. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
@@ -14,6 +16,12 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "clock", value = AdminRequest.SetClock.class),
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
+    @JsonSubTypes.Type(name = "retire-certificates", value = AdminRequest.RetireCertificates.class),
+    @JsonSubTypes.Type(name = "show-upgrade", value = AdminRequest.ShowUpgrade.class),
+    @JsonSubTypes.Type(name = "finalize-upgrade", value = AdminRequest.FinalizeUpgrade.class),
+    @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
+    @JsonSubTypes.Type(name = "end-maintenance", value = AdminRequest.EndMaintenance.class),
+    @JsonSubTypes.Type(name = "show-maintenance", value = AdminRequest.ShowMaintenance.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
@@ -36,6 +44,23 @@ public sealed interface AdminRequest {
 
     /** Moves everything off a node, which may be dead, then removes it. */
     record Drain(String node) implements AdminRequest {}
+
+    /** Has all nodes refuse a member's certificates that became valid before that time. */
+    record RetireCertificates(String node, Instant before) implements AdminRequest {}
+
+    /** Answered with an {@link UpgradeStatus}, as is the next. */
+    record ShowUpgrade() implements AdminRequest {}
+
+    /** Raises the cluster to the newest level of the release that its nodes run. There is no way back from it. */
+    record FinalizeUpgrade() implements AdminRequest {}
+
+    /** Lets these nodes be stopped for so long. Answered with a {@link MaintenanceStatus}, as are the next two. */
+    record BeginMaintenance(List<String> nodes, Duration length) implements AdminRequest {}
+
+    /** No node means all. */
+    record EndMaintenance(List<String> nodes) implements AdminRequest {}
+
+    record ShowMaintenance() implements AdminRequest {}
 
     /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
     record GiveUp(String node) implements AdminRequest {}

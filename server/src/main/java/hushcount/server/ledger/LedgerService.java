@@ -98,6 +98,7 @@ public final class LedgerService implements AutoCloseable {
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
+                        .filter(_ -> !isUnderMaintenance(peers.self()))
                         .filter(copy -> !copy.lacksMemoryToLead(capacity) && !copy.machine.isWarmingUp())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
@@ -197,6 +198,7 @@ public final class LedgerService implements AutoCloseable {
     @Override
     public void close() throws IOException {
         upkeep.close();
+        replicas.prepareToStop();
         leads.close();
         feed.close();
         feedServer.close();
@@ -206,6 +208,11 @@ public final class LedgerService implements AutoCloseable {
         }
         splits.close();
         once.ifPresent(JudgingOnce::close);
+    }
+
+    private boolean isUnderMaintenance(String node) {
+        View view = cluster.current();
+        return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
     private boolean hasRoom(Copy copy) {

@@ -10,10 +10,12 @@ import hushcount.server.raft.standing.ReplicaStanding;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -137,7 +139,9 @@ final class ModelLeader {
                 .filter(node -> followers.containsKey(node)
                         && isHeard(followers.get(node))
                         && followers.get(node).appliedIndex >= 0)
-                .findFirst()
+                // One whose disk hangs still answers, but never has the committed entries.
+                .min(Comparator.comparing(
+                        node -> Objects.requireNonNull(followers.get(node)).matchIndex < replica.commitIndex()))
                 .ifPresent(this::handOver);
     }
 

@@ -13,14 +13,20 @@ import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
+import hushcount.rpc.RpcConnection;
 import hushcount.server.identity.Role;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.store.Directories;
+import hushcount.server.tls.TlsFiles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,7 +203,20 @@ class TotalLossIT {
             drill.restart(
                     List.of(drill.node("n1"), drill.node("n2"), drill.node("n3")), TotalLossIT::makeUnusedAtRestart);
             drill.awaitWithheld("an earlier cluster");
-            assertThat(drill.run("admin", "restore", backups).ok()).contains("admin replace n3");
+            SSLContext stolen = TlsFiles.load(copyOfCertificates(drill.node("n3")));
+            InetSocketAddress peerPort = InetSocketAddress.createUnresolved(
+                    "127.0.0.1", drill.node("n1").address().peerPort());
+            try (RpcConnection thief = new RpcConnection(peerPort, stolen)) {
+                Supplier<byte[]> ask = () ->
+                        thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE).join();
+                assertThat(ask.get()).isNotEmpty();
+                assertThat(drill.run("admin", "restore", backups).ok()).contains("admin replace n3", "are refused");
+                drill.await(
+                        "the refusal",
+                        () -> thief.call(PeerMethod.CLOCK, new byte[0], Cli.PATIENCE)
+                                .handle((_, failure) -> String.valueOf(failure).contains("not valid"))
+                                .join());
+            }
             drill.run("admin", "begin").ok();
             drill.run("admin", "give-up-days").ok();
             drill.setClock(RESTART);
@@ -229,6 +248,14 @@ class TotalLossIT {
             drill.playMinute();
             drill.assertUnchanged(START, START);
         }
+    }
+
+    private Path copyOfCertificates(LocalNode node) throws IOException {
+        Path copy = Files.createDirectory(work.resolve("stolen"));
+        for (Path file : Directories.list(node.directory().tls())) {
+            Files.copy(file, copy.resolve(file.getFileName()));
+        }
+        return copy;
     }
 
     private static void makeUnusedAtRestart(LocalNode node) throws IOException {

@@ -17,7 +17,9 @@ import hushcount.server.store.FileIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,6 +156,14 @@ class WitnessTest {
         Files.move(Files.copy(node.witness(), saved), node.witness(), REPLACE_EXISTING);
         assertAbstains(restartAndRecord(0), 7);
         Files.write(node.witness(), formatOne);
+        assertAbstains(restartAndRecord(0), 7);
+    }
+
+    @Test
+    void aCopyOfFormatOneThatKeptItsTimesDoesNotVouch() throws IOException {
+        AtomicFile.write(saved, new FileFormat("HCWT", 1), Json.write(7));
+        Files.setLastModifiedTime(saved, FileTime.from(Instant.now().minusSeconds(60)));
+        Files.copy(saved, node.witness(), COPY_ATTRIBUTES);
         assertAbstains(restartAndRecord(0), 7);
     }
 
