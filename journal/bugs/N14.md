@@ -20,7 +20,11 @@ The time comes from most of a group's clocks, carried on by the monotonic clock 
 4. *Let the replica count as emptied, and keep the fold for `declare-lost`.* A partition across the horizon would no longer heal by itself.
 5. *Go on from the newest fold once all voters have folded, with no votes.* Counters could take its rows while one disk held them, and emptying that disk would fork the history.
 
-**What is left.**
+**In the ledger that judges once,** which nodes do not use by default yet, erasure destroys [a day's keys](../ledger-files.md), and needs no fold, memory or room. That also makes it safe without a controller:
+`RememberedHorizon` keeps the lateness, the groups and the last trusted time on disk. After a restart the node erases on time if most of a group's clocks answer. Alone, it goes on from that time by its uptime, and so is late
+by its downtime and up to a minute for each restart. `KeyErasureTest` and `RememberedHorizonTest` show it.
+
+**What is left** in the ledger that judges twice.
 
 - A node that has had no controller since it started opens no ledger, and so erases nothing. Alone, it cannot erase on time without trusting its own clock: a restart after the horizon
   looks the same as one before it with a clock that is ahead. Erasing late was tried, as below.

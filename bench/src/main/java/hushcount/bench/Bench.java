@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             InterfacesBenchmark.class,
             JudgingOnceBenchmark.class,
             LedgerBenchmark.class,
+            LedgerFilesBenchmark.class,
             ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,

@@ -7,6 +7,9 @@ import hushcount.server.store.Scratch;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Worker;
+import hushcount.server.store.DayKeys;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,11 +33,20 @@ final class JudgingOnce implements AutoCloseable {
     private final JudgingThreads threads;
     private final Worker upkeep;
     private final RaftHost raft;
+    private final ClusterView cluster;
+    private final Path directory;
+    private final RememberedHorizon horizon;
+    /** What was erased while no copy was open, as before the first view. Copies that open later are told. */
+    private int firstDayWithoutCopies;
+
     private int sweptDay;
     private long sweptNanos;
 
     /** Starts at once. The collection is a live view. */
-    JudgingOnce(Environment env, Genesis genesis, LedgerLimits limits, RaftHost raft, Collection<Copy> copies) {
+    JudgingOnce(Environment env, Genesis genesis, LedgerLimits limits, RaftHost raft, ClusterView cluster, ClusterClock clock, Path directory, Collection<Copy> copies) {
+        this.cluster = cluster;
+        this.directory = directory;
+        horizon = new RememberedHorizon(env, clock, directory);
         this.raft = raft;
         this.env = env;
         this.genesis = genesis;
@@ -48,11 +60,11 @@ final class JudgingOnce implements AutoCloseable {
     EffectsMachine newMachine(
             Origin origin,
             int shard,
-            Path directory,
+            Path folder,
             EffectsMachine.Surroundings surroundings,
             Scratch olderIds,
             long mostUndoBytes) {
-        var setting = new EffectsMachine.Setting(env, genesis, origin, shard, directory, surroundings, threads, limits);
+        var setting = new EffectsMachine.Setting(env, genesis, origin, shard, folder, surroundings, threads, limits);
         return new UpgradingMachine(setting, olderIds, mostUndoBytes);
     }
 
@@ -88,13 +100,20 @@ final class JudgingOnce implements AutoCloseable {
 
     /** Erases in Raft's logs and snapshots, also of replicas that have no leader or do not run. Each machine knows of it first. */
     private void destroyOldKeys() throws IOException {
-        int day = copies.stream()
+        int remembered = horizon.firstKeptDay(
+                cluster.current(),
+                copies.stream().map(copy -> copy.shard.placement().members()).toList());
+        if (copies.isEmpty()) {
+            firstDayWithoutCopies = Math.max(firstDayWithoutCopies, remembered);
+        }
+        List<EffectsMachine> machines = copies.stream()
                 .flatMap(copy -> copy.machine instanceof EffectsMachine machine ? Stream.of(machine) : Stream.empty())
-                .mapToInt(EffectsMachine::firstKeptDay)
-                .min()
-                .orElse(0);
+                .toList();
+        machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
+        int day = machines.stream().mapToInt(EffectsMachine::firstKeptDay).min().orElse(firstDayWithoutCopies);
         if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
             raft.destroyKeysBefore(day);
+            DayKeys.destroyBefore(LedgerReplicas.scratchIn(directory), day);
             sweptDay = day;
             sweptNanos = env.nanoTime();
         }

@@ -7,6 +7,7 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.view.LedgerShard;
@@ -130,7 +131,7 @@ final class LedgerReplicas {
     private void openAndRemove(View view) throws IOException, InterruptedException {
         leaving.values().removeIf(CompletableFuture::isDone);
         if (followedVersion == NO_VERSION && copies.isEmpty()) {
-            Directories.deleteTree(scratchIn(directory));
+            DayKeys.discard(scratchIn(directory));
         }
         // A controller that was rolled back may have forgotten shards that hold the only record of a day.
         if (!view.progress().halted()) {

@@ -99,9 +99,7 @@ final class Checkpoint {
         long capacity = idCapacityFor(slot, part, idFiles);
         try (Slot packed = slot.repack(part, capacity)) {
             if (capacity != slot.idCapacity()) {
-                for (IdFile ids : idFiles) {
-                    ids.visitAll(view.folder(), part, (hash, _, id, _) -> packed.rememberId(hash, id));
-                }
+                FilterRefill.fill(packed, view.folder(), idFiles);
             }
             try (BlockWriter writer = view.folder().write(StoredFile.Kind.IMAGE)) {
                 writer.write(packed.image());
