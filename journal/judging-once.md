@@ -32,7 +32,8 @@ An event takes this way on the leader:
 3. The events are judged in the order in which they came. An id is known if the files had it, or if an entry since that commit has it (`Recent`).
 4. The entry is proposed. The verdicts leave when it has been applied at exactly the position that it names.
 
-If the slots do not all fit, steps 2 to 4 are repeated for one range of hashes after another. Seals need no slot, so they pass a round that waits for the disk.
+If the slots do not all fit, steps 2 to 4 are repeated for one range of hashes after another. Seals need no slot, so they pass a round that waits for its slots. At first they passed look-ups too, but a review showed that one listener's resend could then move
+other listeners' events into the next minute.
 
 ## Choices
 
@@ -59,8 +60,11 @@ reference gave that refusal at some moment between the question and the answer, 
 
 | Check | Result |
 |---|---|
-| The whole-cluster simulation, seeds 0 to 59 and 100 to 159, with tiny limits | No violation. Six seeds run in `bin/test`. |
+| The whole-cluster simulation, 200 seeds and 30 ordeals, with tiny limits | No violation. Six seeds run in `bin/test`. |
 | `bench/run faults --seed 1 --duration 5m`, before the log was encrypted | No violation in 11 faults, among them old, damaged, rotten and hung disks, a kill of all, a crash during a move, and a midnight. The shards split from 3 to 6. |
+| `bench/run faults --seed 2`, with ten named faults | No violation. They were a kill at a minute's end, a pause, power loss, a blackout, an empty disk, forgetful ledgers, two kills, a restart beside a dead node, adding a node and draining one. |
+| `JudgingTest -Dseeds=600 -Dsweep=60` | Passes |
+| `StoredLedgersIT` and `StoredFormatsIT -Dlong` with the switch on | Pass unchanged, a folded folder included |
 | `JudgingOnceTest`, on Ratis | Takeover, restart, move, rot, split, warm followers, erasure without a leader, and an upgrade through midnight |
 | `LedgerServiceTest` with the switch on | 15 of 17. The other two test storing and loading copies. |
 
@@ -95,12 +99,14 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
 
 1. Run the fault checker on more seeds, on five nodes, with `--ordeals` and `--bulk`, and all of `bin/test -Dlong`, with the switch on.
 2. A failed audit stops only the copy that made the checkpoint, and only until its process restarts. The others go on feeding the counters until their own checkpoints. The controller must withhold the release as soon as one copy reports it. No test covers this path yet.
+   No checkpoint is forced at a day's end, so its last effects are erased unaudited, and a quiet shard may never be audited. `RowChecker` skips the rows of tallies, activity and delays, though most follow from the logged cap states.
 3. A node that restarts without a controller has no view, and so erases nothing ([N14](bugs/N14.md)). It needs a stored horizon, and then `RaftHost.destroyKeysBefore`.
 4. An older format's snapshot and log are not encrypted. `UpgradingMachine` erases them only with a leader, and does not fold. It has no guard for memory either, though all three copies now load that day.
 5. A whole shard's files are copied to a member that missed more than the log holds, and copying reads them through. Fetch only those that it lacks.
 6. The controller still plans by the old model. It names a storing copy, which the new machine ignores but the feed avoids, and `status` warns about it. Moves go by `neededBytes` and a rule of thumb for the disk, where they should go by `ShardFiles.diskBytes`. `CapPlanner` and `plan` use `ListenerBytes`.
 7. `status` and the metrics show no backlog. A shard refuses events once its leader, or too many followers for a majority, are behind (`LedgerLimits.isBehind`), but the limits are guesses, and the counters' backlog is not asked.
-8. The privacy audit's `Pipeline`, the planted patches and the proof's section on ledgers describe the old judge.
+8. The privacy audit's `Pipeline`, the planted patches and the proof's section on ledgers describe the old judge. The proof's shared limits must name the two ways in which load can still move an event to a later time:
+   a seal that passes a round whose slots are being opened, and a round being judged at the time of its last request.
 
 **Then delete** `LedgerMachine`, `ShardMachine`, `Copy.inMemory`, `Load`, `LoadGuard`, `NeededCopies`, `PeerLoads`, `Splits`, `SplitCopier`, `Seed`, `Twin`, `StoringPlanner`, `LoadReserves`, the storing
 role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move `ledger.table`, `Ledger`, `Judge`, `Days`, `Runs`, `Image` and `Rebuild` into `legacy`. Rewrite `docs/architecture.md` and `docs/replication.md`.

@@ -35,8 +35,6 @@ public final class Judging {
     private final OpenSlots slots;
     private final BatchJudge judge;
     private final Deque<Request> waiting = new ArrayDeque<>();
-    /** Seals and other requests without events. They need no slot, so they pass those that wait for a disk. */
-    private final Deque<Request> urgent = new ArrayDeque<>();
 
     /** The newest opening that this copy has proposed. It may still be applied, so the next must be later. */
     private Position lastOpening = Position.START;
@@ -77,7 +75,7 @@ public final class Judging {
             request.reply().failed();
             return;
         }
-        (request.batches().isEmpty() ? urgent : waiting).add(request);
+        waiting.add(request);
         step();
     }
 
@@ -145,7 +143,7 @@ public final class Judging {
         } else {
             followDays(recent.newest().standing);
             slots.tend();
-            if (!isOpening && !(waiting.isEmpty() && urgent.isEmpty())) {
+            if (!isOpening && !waiting.isEmpty()) {
                 openEpoch();
             }
         }
@@ -181,45 +179,59 @@ public final class Judging {
         if (round != null) {
             round.fail();
         }
-        for (Deque<Request> requests : List.of(urgent, waiting)) {
-            requests.forEach(request -> request.reply().failed());
-            requests.clear();
-        }
+        waiting.forEach(request -> request.reply().failed());
+        waiting.clear();
         isOpening = false;
         epoch = null;
         round = null;
     }
 
     private void lead(Epoch own) {
-        // A request leaves its queue only once the epoch has it, so that it gets its reply even if this thread fails.
-        for (; !urgent.isEmpty(); urgent.removeFirst()) {
-            Request request = urgent.getFirst();
-            own.advance(advanceOf(request));
-            own.answerWhenCommitted(request.reply(), List.of());
-            own.flush();
-        }
-        while (round != null || beginRound(own)) {
-            if (round == null || !goOn(round, own)) {
+        for (Round current = nextRound(own); current != null; current = nextRound(own)) {
+            if (!goOn(current, own)) {
+                // Opening slots can take seconds, which a release must not wait for. A look-up is never passed, since one
+                // listener's resend would then move the others' events into the next minute.
+                if (current.pass == null) {
+                    waiting.removeIf(request -> logIfWithoutEvents(request, own));
+                }
                 return;
             }
-            round.answerWhenCommitted(own);
+            current.answerWhenCommitted(own);
             round = null;
             own.flush();
         }
     }
 
-    private boolean beginRound(Epoch own) {
+    /** The round that is under way, or else a new one of the requests up to the next seal. Null if none can begin. */
+    private @Nullable Round nextRound(Epoch own) {
+        if (round != null) {
+            return round;
+        }
+        // A request leaves the queue only once the epoch has it, so that it gets its reply even if this thread fails.
+        while (!waiting.isEmpty() && logIfWithoutEvents(waiting.getFirst(), own)) {
+            waiting.removeFirst();
+        }
         followDays(own.standing());
         slots.tend();
         if (waiting.isEmpty() || own.isBackedUp()) {
-            return false;
+            return null;
         }
         Round next = new Round();
         round = next;
-        while (!waiting.isEmpty()) {
+        while (!waiting.isEmpty() && !waiting.getFirst().batches().isEmpty()) {
             own.advance(advanceOf(waiting.getFirst()));
             next.add(waiting.removeFirst(), own);
         }
+        return next;
+    }
+
+    private boolean logIfWithoutEvents(Request request, Epoch own) {
+        if (!request.batches().isEmpty()) {
+            return false;
+        }
+        own.advance(advanceOf(request));
+        own.answerWhenCommitted(request.reply(), List.of());
+        own.flush();
         return true;
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What a leader is asked to log: rules, a time, a split and a tag as in {@link Advance}, and then events.
  *
- * @param batches already validated. A request without any, such as a seal, does not wait for earlier requests' events.
+ * @param batches already validated. A request without any, such as a seal, passes earlier ones that wait for their slots.
  */
 public record Request(
         List<DayRules> rules, long timeMillis, int splitChild, long tag, List<EventBatch> batches, Reply reply) {
