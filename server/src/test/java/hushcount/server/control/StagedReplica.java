@@ -1,6 +1,7 @@
 package hushcount.server.control;
 
 import hushcount.server.control.state.ControllerMachine;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
@@ -71,6 +72,11 @@ final class StagedReplica implements Replica {
     @Override
     public boolean restsOnCopies() {
         return false;
+    }
+
+    @Override
+    public Continuity continuity() {
+        return new Continuity.Confirmed(0);
     }
 
     @Override

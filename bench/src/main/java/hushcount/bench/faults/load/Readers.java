@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -87,9 +88,10 @@ public final class Readers {
         return new TreeMap<>(answered);
     }
 
-    /** Reads every key of every minute once more, and each release whole, and streams them all from the first. */
-    public void readEverything(int lastMinute, Duration patience) {
+    /** Reads every key of every chosen minute once more, and each release whole, and streams them all from the first. */
+    public void readEverything(int lastMinute, IntPredicate chosen, Duration patience) {
         IntStream.rangeClosed(time.firstMinute(), lastMinute)
+                .filter(chosen)
                 .boxed()
                 .flatMap(minute -> IntStream.range(0, kinds)
                         .boxed()
