@@ -1,7 +1,7 @@
 # Judging once
 
 **Status.** The new ledger is whole from a producer's batch to the outbox, and runs on real clusters, but only on nodes whose environment has
-`HUSHCOUNT_JUDGE_ONCE=1`. It misses its target for processor time, and its waits have not been measured at size. [What remains](#what-remains) is the list for
+`HUSHCOUNT_JUDGE_ONCE=1`. It misses its targets for processor time, by far with light listeners, and its waits have not been measured at size. [What remains](#what-remains) is the list for
 whoever goes on.
 
 ## The problem
@@ -77,6 +77,12 @@ The simulation's first 24 seeds found one fault. A leader whose node was out of 
 | Run | Leader | Warm follower | Cold follower | Old, both | Ratio, cold; warm |
 |---|---|---|---|---|---|
 | First, 16,000 heavy listeners | 1,967 ns | 868 ns | 627 ns | 2,288 ns | 1.41; 1.62 |
+| 30,000 heavy listeners, with longer tails, fewer refills, faster slots, and snapshots by the log's size | 1,532 ns | 464 ns | 353 ns | 2,533 ns | 0.88; 0.97 |
+| The same with 60,000 light listeners, a run so short that compiling weighs much | 1,870 ns | 661 ns | 496 ns | 1,133 ns | 2.5; 2.8 |
+| The same with 402,000 light listeners | 9,969 ns | 692 ns | 532 ns | 963 ns | 11.5; 11.8 |
+
+Light listeners must cost no more than before, so **the last row is the worst gap, and its cause has not been found.** It is the leader's alone, and comes late in the day. An untested guess is
+that an open slot's filter overfills before its next checkpoint, so that most events are looked up on disk. Counting the suspects in `Pass` would show that.
 
 In that first run a listener took 6.2 KB of memory against 14.2 KB, the log 42 bytes an event against 47, and 64.75% of the events counted against 64.22%.
 
@@ -113,6 +119,7 @@ role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move 
 
 **Speed, none of it tried**
 
+- Find the leader's cost with many light listeners first: `bench/run judging-once --kind ORDINARY`.
 - No wait after a fault has been measured at size. A restart no longer reads the snapshot through, except for a sole member, and a lead is handed only to a copy that has finished warming up.
 - Both followers stay warm if there is room. Warming one would halve that cost, but elections would have to favour it.
 - A round waits for all slots, and its look-ups do not overlap with the judging of the round before.
