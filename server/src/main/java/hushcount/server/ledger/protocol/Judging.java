@@ -189,7 +189,8 @@ public final class Judging {
     private void lead(Epoch own) {
         for (Round current = nextRound(own); current != null; current = nextRound(own)) {
             if (!goOn(current, own)) {
-                // Opening slots can take seconds, which a release must not wait for. A look-up is never passed, since one
+                // Opening slots can take seconds, which a release must not wait for. A look-up is never passed, since
+                // one
                 // listener's resend would then move the others' events into the next minute.
                 if (current.pass == null) {
                     waiting.removeIf(request -> logIfWithoutEvents(request, own));
