@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 3;
+    private static final int NEWEST_ESTIMATOR = 4;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -44,6 +44,11 @@ public record RuleVersions(int capRule, int estimator) {
     /** Under the first two estimators, what an anchor minute shows moves every estimate at once. */
     public boolean estimatesGlide() {
         return estimator >= 3;
+    }
+
+    /** The first three estimators scale a key by the halves of the day so far, and not by each span of 32 minutes. */
+    public boolean scalesBySpan() {
+        return estimator >= 4;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */

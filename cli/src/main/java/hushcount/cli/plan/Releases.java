@@ -1,4 +1,5 @@
 package hushcount.cli.plan;
+import hushcount.privacy.estimate.filter.Estimators;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -167,7 +168,7 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        return Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]);
+        return Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> at < readableFrom ? null : counts[at]);
     }
 
     private Estimator estimatorFor(int groupOfKey) {
@@ -179,7 +180,7 @@ public final class Releases {
         Estimator estimator = estimators.get(new Group(group, preferred));
         if (estimator == null) {
             estimator = group == groups
-                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
+                    ? Estimators.ofEveryone(calibration, 0, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(new Group(group, preferred), estimator);
         }

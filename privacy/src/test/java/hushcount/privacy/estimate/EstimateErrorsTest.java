@@ -28,7 +28,7 @@ class EstimateErrorsTest {
     private static final int LAST = MINUTES - 1;
 
     /** The estimator was fitted on draws below the first. */
-    private static final int FIRST_DRAW = 100;
+    private static final int FIRST_DRAW = Integer.getInteger("draw", 100);
 
     private static final int DRAWS = 12;
     private static final int SAMPLE = 1000;
@@ -121,7 +121,6 @@ class EstimateErrorsTest {
 
     /** The tallies cannot tell these bots from everyone's repeats, whose refusals do lie on all keys. */
     @Test
-    @KnownBug(ids = "A24", shownBy = UNFLAGGED)
     void someBotsLeaveTheOtherKeysEstimatesWithinAQuarter() {
         Reading key = botDay(200, 1000).playedOnly(0, 24, 0.01, LAST);
         if (!key.estimate().withheld()) {
@@ -251,7 +250,6 @@ class EstimateErrorsTest {
     /** While its hour lies across the middle of the day so far, its halves look like a steady key's. */
     @ParameterizedTest
     @CsvSource({"2016, 3", "2016, 4", "3240, 6"})
-    @KnownBug(ids = "A41", shownBy = "outside the interval")
     void aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused(int events, int hour) {
         List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, events, 2e6, SAMPLE, draw, 0, 0));
         assertHold("its total", read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
@@ -259,7 +257,6 @@ class EstimateErrorsTest {
 
     @ParameterizedTest
     @CsvSource({"220, 1e5", "600, 1e6"})
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void timedKeysStayInTheirIntervalsOnADayThatBeganLate(int events, double listeners) {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(780, CALIBRATION, events, listeners, draw));
         List<Reading> evening = read(days, day -> totals(day.playedOnly(21, 24, 0.003), 780));
@@ -272,7 +269,6 @@ class EstimateErrorsTest {
     /** Nobody played in the earlier half, so the halves show no key's timing. */
     @ParameterizedTest
     @CsvSource({"220, 1e5, true", "600, 1e6, false"})
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void timedKeysStayInTheirIntervalsWhereTheFirstListenersComeHoursIntoTheDay(
             int events, double listeners, boolean mostlyShown) {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(780, CALIBRATION, events, listeners, draw));
@@ -287,7 +283,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void theChangeOfAKeyOfTheFirstListenersStaysInItsInterval() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(1150, CALIBRATION, 600, 1e6, draw));
         List<Reading> changes = read(days, day -> changes(day.playedOnly(19, 20, 0.003), 1170));
@@ -298,14 +293,12 @@ class EstimateErrorsTest {
     /** The ratio rises steeply in their first hours, and the halfway minute passes through those. */
     @ParameterizedTest
     @CsvSource({"11, 11", "7, 9"})
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void aKeyOfOneHourStaysInItsIntervalSoonAfterHeavyListenersCame(int firstHour, int hour) {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(60 * firstHour, CALIBRATION, 2016, 1e6, draw));
         assertInside("its total", read(days, day -> totals(day.playedOnly(hour, hour + 1, 0.003))));
     }
 
     @Test
-    @KnownBug(ids = "A63", shownBy = "its total")
     void aTimedKeyOfHeavyListenersWhoCameLateIsCloseOrFlagged() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(1150, CALIBRATION, 2016, 1e6, draw));
         assertHold("its total", read(days, day -> totals(day.playedOnly(21, 22, 0.003))));
@@ -314,7 +307,6 @@ class EstimateErrorsTest {
     /** Nobody played in the later half, so the halves show no key's timing. */
     @ParameterizedTest
     @CsvSource({"220, 4, true", "600, 4, true", "600, 8, false"})
-    @KnownBug(ids = "A81", shownBy = "outside the interval")
     void timedKeysStayInTheirIntervalsWhereTheListenersStopEarly(int events, int hours, boolean mostlyShown) {
         List<SimulatedDay> days = days(draw -> SimulatedDay.endingAt(60 * hours, CALIBRATION, events, 1e6, draw));
         for (int hour : List.of(0, hours - 1)) {
@@ -334,7 +326,6 @@ class EstimateErrorsTest {
 
     @ParameterizedTest
     @CsvSource({"220, 13, 21, true", "600, 13, 21, false", "220, 13, 18, true", "220, 15, 20, true"})
-    @KnownBug(ids = "A81", shownBy = "outside the interval")
     void soTheyDoWhereListenersPlayOnlyForSomeHours(int events, int from, int until, boolean mostlyShown) {
         List<SimulatedDay> days =
                 days(draw -> SimulatedDay.playedBetween(60 * from, 60 * until, CALIBRATION, events, 1e6, draw));
@@ -351,7 +342,6 @@ class EstimateErrorsTest {
     /** Next to nothing is refused, so whatever ratio is in use comes from the tallies' noise. */
     @ParameterizedTest
     @CsvSource({"10, 1e6, 19", "92, 5e4, 13"})
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void aLargeKeysIntervalReachesDownToWhatTheTalliesProve(int events, double listeners, int firstHour) {
         List<SimulatedDay> days =
                 days(draw -> SimulatedDay.beginningAt(60 * firstHour, CALIBRATION, events, listeners, draw));
@@ -359,7 +349,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void aKeyOfTheLastHourStaysInItsIntervalWhereRefusalsHaveJustBegun() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(780, CALIBRATION, 92, 1e6, draw));
         List<Reading> totals = read(days, day -> totals(day.playedOnly(23, 24, 0.05), 1380));
@@ -368,7 +357,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void aKeyIsNotWithheldForMoreLossesThanItsWholeGroupCanHave() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.beginningAt(780, CALIBRATION, 600, 1e6, draw));
         List<Reading> totals = read(days, day -> totals(day.playedOnly(13, 14, 1), 780));
@@ -377,7 +365,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A63", shownBy = "outside the interval")
     void theOnlyKeyOfALightRegionThatCameLateStaysInItsIntervalBesideAHeavyOne() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.playedBetween(1000, MINUTES, CALIBRATION, 7, 3e5, draw)
                 .asRegionBeside(new SimulatedDay(CALIBRATION, 150, 35_000, SAMPLE, draw, 0, 0)));
@@ -385,7 +372,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A81", shownBy = "outside the interval")
     void timedKeysStayInTheirIntervalsAtTheEndOfADayWithOneAfternoonShift() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.playedBetween(900, 1200, CALIBRATION, 600, 1e7, draw));
         for (int hour : List.of(15, 19)) {
@@ -395,7 +381,6 @@ class EstimateErrorsTest {
 
     @ParameterizedTest
     @CsvSource({"0, 2, 22, 24", "7, 9, 17, 19"})
-    @KnownBug(ids = "A81", shownBy = "outside the interval")
     void soTheyDoWhereListenersPlayInTwoShifts(int from, int pause, int again, int until) {
         Hours hours = new Hours(60 * from, 60 * pause, 60 * again, 60 * until);
         List<SimulatedDay> days = days(draw -> SimulatedDay.playedIn(hours, CALIBRATION, 780, 1e7, draw, 0));
@@ -408,14 +393,12 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A81", shownBy = "outside the interval")
     void soTheyDoWhereAllPlayedWithinTwoHours() {
         List<SimulatedDay> days = days(draw -> SimulatedDay.playedBetween(720, 840, CALIBRATION, 1200, 1e7, draw));
         assertHold("a key of the second", read(days, day -> totals(day.playedOnly(13, 14, 0.003), 1410)));
     }
 
     @Test
-    @KnownBug(ids = "A79", shownBy = "outside the interval")
     void theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease() {
         List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 60, 3e6, SAMPLE, draw, 0, 0)
                 .joinedBy(SimulatedDay.playedIn(Hours.between(1200, 1320), CALIBRATION, 96, 2e6, draw, 1)));
@@ -478,20 +461,17 @@ class EstimateErrorsTest {
     /** Its tallies are lost in their noise, so its hit looks like one that many listeners play once. */
     @ParameterizedTest
     @CsvSource({"200, 1000, 20", "200, 2000, 20", "400, 1000, 92"})
-    @KnownBug(ids = "A43", shownBy = "outside the interval")
     void aHitOfATinyRegionOfHeavierListenersIsNullOrInItsInterval(int events, int listeners, int eventsElsewhere) {
         assertHold("the hit", read(smallRegion(events, listeners, eventsElsewhere), day -> totals(day.looped())));
     }
 
     /** The few that are shown are those in which noise makes the region look like the rest. */
     @Test
-    @KnownBug(ids = "A43", shownBy = "outside the interval")
     void theChangeOfAHitOfASmallRegionOfHeavierListenersStaysInItsInterval() {
         assertHold("its change since 06:40", read(smallRegion(200, 3000, 20), day -> changes(day.looped(), 400)));
     }
 
     @Test
-    @KnownBug(ids = "A44", shownBy = "a large key is null")
     void largeKeysAreShownWhereEveryoneRepeatsAFavourite() {
         Reading key = new SimulatedDay(CALIBRATION, 12, 2e6, SAMPLE, FIRST_DRAW, 0, 0, 1)
                 .loopedBy(0.01)

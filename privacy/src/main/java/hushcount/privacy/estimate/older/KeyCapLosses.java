@@ -1,4 +1,5 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
+import hushcount.privacy.estimate.Belief;
 
 import static hushcount.privacy.estimate.Belief.square;
 

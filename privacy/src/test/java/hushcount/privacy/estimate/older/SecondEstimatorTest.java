@@ -1,4 +1,7 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.Waypoints;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,8 +35,8 @@ class SecondEstimatorTest {
             long[][] groups = series(7000, pace / 5, pace / 10, pace / 50, 0, 0);
             long[][] levels = series(900, pace / 10, pace / 40);
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
-            Estimator ofAll = new Estimator(
-                    SECOND, 0, (tier, minute) -> everyones[tier][minute], (level, minute) -> levels[level / 3][minute]);
+            Estimator ofAll = new HalvesEstimator(
+                    SECOND, 0, 0, (tier, minute) -> everyones[tier][minute], (level, minute) -> levels[level / 3][minute]);
             for (Estimator estimator : List.of(ofAll, ofAll.ofGroup((tier, minute) -> groups[tier][minute]))) {
                 for (int minute = 1; minute < MINUTES; minute++) {
                     read(estimator, key, minute);
@@ -44,11 +47,11 @@ class SecondEstimatorTest {
     }
 
     private void read(Estimator estimator, long[] key, int minute) {
-        Waypoints waypoints = Waypoints.of(minute, at -> key[at]);
+        Waypoints waypoints = Waypoints.of(HalvesEstimator.waypointMinutes(minute), at -> key[at]);
         add(estimator.total(minute, waypoints, key[minute]));
         add(estimator.total(
                 minute,
-                Waypoints.of(minute, at -> key[Math.min(at, LAST_PLAYED)]),
+                Waypoints.of(HalvesEstimator.waypointMinutes(minute), at -> key[Math.min(at, LAST_PLAYED)]),
                 key[Math.min(minute, LAST_PLAYED)]));
         add(estimator.total(minute, Waypoints.NONE, key[minute]));
         for (int since : new int[] {minute / 4, Math.max(0, minute - 60)}) {

@@ -1,4 +1,8 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.SimulatedDay;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EstimatorTest {
+class HalvesEstimatorTest {
     private static final int MINUTE = 655;
     private static final Parameters PARAMETERS = Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED));
     private static final Calibration CALIBRATION = Calibration.of(PARAMETERS);
@@ -37,7 +41,7 @@ class EstimatorTest {
 
     private static final TallyRule RULE = new TallyRule(PARAMETERS, 0);
 
-    private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
+    private final Estimator ofAll = new HalvesEstimator(CALIBRATION, 0, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
 
     private static RuleVersions versions(int estimator) {
         return new RuleVersions(estimator, estimator);
@@ -61,9 +65,9 @@ class EstimatorTest {
 
     @Test
     void anchorsEndSpansOfThirtyTwoMinutes() {
-        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(Estimator::anchor))
+        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(HalvesEstimator::anchor))
                 .containsExactly(0, 63, 63, 63, 95, 639, 1439);
-        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(Estimator::earlierAnchor))
+        assertThat(IntStream.of(0, 63, 64, 94, 95, MINUTE, 1439).map(HalvesEstimator::earlierAnchor))
                 .containsExactly(0, 63, 63, 63, 63, 607, 1407);
     }
 
@@ -77,11 +81,11 @@ class EstimatorTest {
         for (int minute = 1; minute < MINUTES; minute++) {
             for (int since : new int[] {minute / 10, minute * 2 / 3, minute - 1}) {
                 read.clear();
-                Estimator estimator = new Estimator(CALIBRATION, 0, tallies, (_, _) -> 0).ofGroup(tallies);
+                Estimator estimator = new HalvesEstimator(CALIBRATION, 0, 0, tallies, (_, _) -> 0).ofGroup(tallies);
                 estimator.total(minute, steady(1000), 1000);
-                assertThat(Estimator.tallyMinutes(minute)).containsAll(read);
+                assertThat(HalvesEstimator.tallyMinutes(minute)).containsAll(read);
                 estimator.change(since, minute, 1000, steady(1000), 1000);
-                assertThat(IntStream.of(since, minute).flatMap(Estimator::tallyMinutes))
+                assertThat(IntStream.of(since, minute).flatMap(HalvesEstimator::tallyMinutes))
                         .containsAll(read);
             }
         }
@@ -99,7 +103,7 @@ class EstimatorTest {
 
     @Test
     void aSuddenFloodOfCappedEventsIsFollowed() {
-        assertThat(refused(new Estimator(CALIBRATION, 0, tallies(1e9, 1e9, 0, 5e8), (_, _) -> 0)))
+        assertThat(refused(new HalvesEstimator(CALIBRATION, 0, 0, tallies(1e9, 1e9, 0, 5e8), (_, _) -> 0)))
                 .isCloseTo(1 / 3.0, within(0.001));
     }
 
@@ -113,7 +117,7 @@ class EstimatorTest {
     @Test
     void withoutNoiseOrCappedEventsTheEstimateIsTheCount() {
         Estimator exact =
-                new Estimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, tallies(30, 90, 0, 0), (_, _) -> 0);
+                new HalvesEstimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, 0, tallies(30, 90, 0, 0), (_, _) -> 0);
         assertThat(LongStream.of(0, 7, 8, 1L << 40)
                         .map(count ->
                                 exact.total(MINUTE, steady(count / 2), count).value()))
@@ -126,7 +130,7 @@ class EstimatorTest {
     void aLargeKeysIntervalAllowsForBiasWhereEventsAreRefused() {
         Estimate estimate = ofAll.total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat((double) estimate.high() / estimate.value()).isBetween(1.04, 1.2);
-        Estimate uncapped = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 0, 0), (_, _) -> 0)
+        Estimate uncapped = new HalvesEstimator(CALIBRATION, 0, 0, tallies(1e9, 1.02e9, 0, 0), (_, _) -> 0)
                 .total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat((double) uncapped.high() / uncapped.value()).isBetween(1.0, 1.003);
     }
@@ -211,7 +215,7 @@ class EstimatorTest {
         };
         Estimator.Published tallies = tallies(listeners, listeners, 0, 0);
         assertThat(IntStream.range(0, 4000))
-                .noneMatch(draw -> new Estimator(calibration, 0, tallies, activity.apply(draw))
+                .noneMatch(draw -> new HalvesEstimator(calibration, 0, 0, tallies, activity.apply(draw))
                         .total(MINUTE, steady(listeners), listeners)
                         .unbounded());
     }
@@ -223,7 +227,7 @@ class EstimatorTest {
         Estimator.Published tallies =
                 (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
         Estimator estimator =
-                new Estimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, tallies, (_, _) -> 0);
+                new HalvesEstimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, 0, tallies, (_, _) -> 0);
         assertThat(estimator.total(MINUTE, steady(100), 100).unbounded()).isEqualTo(flagged);
     }
 

@@ -1,4 +1,6 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
+import hushcount.privacy.estimate.Belief;
+import hushcount.privacy.estimate.TimingBias;
 
 import static hushcount.privacy.estimate.Belief.square;
 

@@ -1,4 +1,7 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.Waypoints;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,8 +35,8 @@ class ThirdEstimatorTest {
             long[][] groups = series(7000, pace / 5, pace / 10, pace / 50, 0, 0);
             long[][] levels = series(900, pace / 10, pace / 40, pace / 200);
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
-            Estimator ofAll = new Estimator(
-                    THIRD,
+            Estimator ofAll = new HalvesEstimator(
+                    THIRD, 0,
                     0,
                     (tier, minute) -> everyones[tier][minute],
                     (level, minute) -> levels[Math.min(2, level / 3)][minute]);
@@ -47,11 +50,11 @@ class ThirdEstimatorTest {
     }
 
     private void read(Estimator estimator, long[] key, int minute) {
-        Waypoints waypoints = Waypoints.of(minute, at -> key[at]);
+        Waypoints waypoints = Waypoints.of(HalvesEstimator.waypointMinutes(minute), at -> key[at]);
         add(estimator.total(minute, waypoints, key[minute]));
         add(estimator.total(
                 minute,
-                Waypoints.of(minute, at -> key[Math.min(at, LAST_PLAYED)]),
+                Waypoints.of(HalvesEstimator.waypointMinutes(minute), at -> key[Math.min(at, LAST_PLAYED)]),
                 key[Math.min(minute, LAST_PLAYED)]));
         add(estimator.total(minute, Waypoints.NONE, key[minute]));
         for (int since : new int[] {minute / 4, Math.max(0, minute - 60)}) {

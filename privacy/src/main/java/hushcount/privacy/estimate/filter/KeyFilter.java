@@ -1,0 +1,170 @@
+package hushcount.privacy.estimate.filter;
+import hushcount.privacy.Tree;
+
+import static hushcount.privacy.estimate.Belief.square;
+
+import hushcount.privacy.estimate.Belief;
+import java.util.Arrays;
+
+/**
+ * Takes noise out of the running totals of one group's keys at one minute.
+ *
+ * <p>The spans that have ended give two estimates. The <i>direct</i> one scales each by its own ratio, and is right however
+ * the key was played. The <i>steady</i> one fits a fixed share of the group to all anchors, which has less noise, but only suits a key
+ * that is played like its group. The result lies between them: the worse the fit, the nearer to the direct one.
+ *
+ * <p>The minutes since the last anchor have far more noise. The key is expected to keep its latest pace in them, and its
+ * present value counts as far as it can be trusted.
+ */
+final class KeyFilter {
+    /** How far a key must be from what was expected, in standard deviations, to overrule that. */
+    static double SURPRISE = Double.parseDouble(System.getProperty("sur", "3"));
+
+    /** How far the steady estimate of a key that fits well is expected to be off, relative to its size. */
+    static double DRIFT = Double.parseDouble(System.getProperty("drift", "0.03"));
+
+    /** How far a key's share of its group in the latest spans is expected to be from that of the day, and the present one from that. */
+    static double PACE_SPREAD = Double.parseDouble(System.getProperty("pace", "0.2"));
+
+    static double MISFIT = Double.parseDouble(System.getProperty("mis", "3"));
+    static double NOW = Double.parseDouble(System.getProperty("now", "0.05"));
+    private static final double CLEAR_SURPRISE = 5;
+    private static final int LATEST_SPANS = 2;
+
+    /** Under this many standard deviations a key is too small to show a misfit. It stays direct, so that sums of such keys are right. */
+    static double LEAST_FITTED = Double.parseDouble(System.getProperty("fitted", "7"));
+
+    private final double[] counted;
+    private final double[] ratios;
+    private final double[] noises;
+    private final int spans;
+
+    /** By span: its weight in the fitted share. */
+    private final double[] fitWeights;
+
+    private final double shareVariance;
+    private final double groupsEvents;
+    private final double directVariance;
+    private final double steadyVariance;
+
+    /** The variance that a misfit of 1 in every span adds to the difference of the two estimates. */
+    private final double misfitGain;
+
+    private final double meanRatio;
+
+    /** The variance of the noise in the spans just before the present piece, and in those before the last span. */
+    private final double[] latestNoises = new double[2];
+
+    /** The part of the present span that is still to come. */
+    private final double heldBack;
+
+    /** @param keyVariance the square of the key's noise scale */
+    KeyFilter(int[] cuts, Profile profile, AnchorNoise noise, double keyVariance) {
+        counted = profile.scales.counted();
+        ratios = profile.scales.ratios();
+        noises = profile.noises;
+        int minute = cuts[cuts.length - 1];
+        spans = Anchors.through(minute) == minute ? counted.length : counted.length - 1;
+        double[] shape = Arrays.copyOf(counted, spans);
+        Arrays.parallelPrefix(shape, Double::sum);
+        fitWeights = noise.solve(shape);
+        double precision = 0;
+        for (int i = 0; i < spans; i++) {
+            precision += fitWeights[i] * shape[i];
+        }
+        // Those were the weights of running totals, and a span is in all later ones.
+        for (int i = spans - 1; i >= 0; i--) {
+            fitWeights[i] = fitWeights[i] / precision + (i == spans - 1 ? 0 : fitWeights[i + 1]);
+        }
+        shareVariance = keyVariance / precision;
+        meanRatio = profile.scales.meanRatio(spans);
+        groupsEvents = shape[spans - 1] * (1 + meanRatio);
+        double[] weights = new double[spans];
+        Arrays.setAll(weights, i -> 1 + ratios[i]);
+        directVariance = keyVariance * noise.variance(cuts, weights);
+        steadyVariance = Math.min(directVariance, square(groupsEvents) * shareVariance);
+        double gain = 0;
+        for (int i = 0; i < spans; i++) {
+            gain += square(weights[i] - groupsEvents * fitWeights[i]);
+        }
+        misfitGain = gain;
+        for (int piece = spans; piece >= Math.max(1, spans - 1); piece--) {
+            latestNoises[spans - piece] = keyVariance * noise.varianceOfChange(cuts[Math.max(0, piece - LATEST_SPANS)], cuts[piece]);
+        }
+        heldBack = 1 - (double) (minute - cuts[spans]) / Tree.ANCHOR_SPAN;
+    }
+
+    /** The raw events, from the key's counted ones in each piece. */
+    Belief total(double[] events) {
+        double share = 0;
+        double direct = 0;
+        for (int i = 0; i < spans; i++) {
+            share += fitWeights[i] * events[i];
+            direct += (1 + ratios[i]) * events[i];
+        }
+        double steady = share * groupsEvents;
+        double misfit = misfit(events, share);
+        // The last span's noise would make the direct estimate jump at its anchor, so it is let in over the next span.
+        int last = spans - 1;
+        if (last > 0) {
+            direct -= heldBack * ((1 + ratios[last]) * events[last] - recent(events, last, share, misfit).mean());
+        }
+        double unsteadiness = square(DRIFT * steady) + misfitGain * misfit;
+        double gapNoise = directVariance - steadyVariance;
+        Belief gap = new Belief(0, unsteadiness).given(new Belief(direct - steady, gapNoise), SURPRISE);
+        double fitted = 1 - 1 / (1 + square(square(steady / LEAST_FITTED) / directVariance));
+        double value = direct + fitted * (steady + gap.mean() - direct);
+        double variance = directVariance + fitted * (gap.variance() - gapNoise);
+        if (spans == events.length) {
+            return new Belief(value, variance);
+        }
+        Belief present = recent(events, spans, share, misfit);
+        // The pace was read from the same noisy values as the total, so the two errors go together.
+        double carried = Math.min((1 + ratios[spans]) * counted[spans] * Math.sqrt(shareVariance), present.stddev());
+        return new Belief(value + present.mean(), variance + present.variance() + 2 * carried * Math.sqrt(variance));
+    }
+
+    /** The variance by which the key's spans differ from its share of the group's, beyond what noise may well explain. */
+    private double misfit(double[] events, double share) {
+        double squares = 0;
+        double noise = 0;
+        for (int i = 0; i < spans; i++) {
+            squares += square(events[i] - share * counted[i]);
+            noise += noises[i];
+        }
+        return Math.max(0, squares - noise * (1 + MISFIT * Math.sqrt(2.0 / spans))) / spans;
+    }
+
+    /**
+     * The raw events of the present piece, or of the last span. Its ratio is often well above the day's. So that the difference does
+     * not magnify each minute's noise, it is applied to the events that were expected, unless there are clearly more or fewer.
+     */
+    private Belief recent(double[] events, int piece, double share, double misfit) {
+        Belief expected = expected(events, piece, share, misfit);
+        Belief best = expected.given(new Belief(events[piece], noises[piece]), SURPRISE);
+        Belief calm = new Belief(expected.mean(), 0)
+                .given(new Belief(events[piece], noises[piece] + square(NOW * events[piece])), CLEAR_SURPRISE);
+        return new Belief(
+                (1 + meanRatio) * best.mean() + (ratios[piece] - meanRatio) * calm.mean(),
+                square(1 + ratios[piece]) * best.variance());
+    }
+
+    /** A piece's events, at the key's pace in the spans just before it. */
+    private Belief expected(double[] events, int piece, double share, double misfit) {
+        double ofGroup = 0;
+        double ofKey = 0;
+        for (int i = Math.max(0, piece - LATEST_SPANS); i < piece; i++) {
+            ofGroup += counted[i];
+            ofKey += events[i];
+        }
+        Belief latest = new Belief(share * ofGroup, square(PACE_SPREAD * share * ofGroup) + square(LATEST_SPANS) * misfit)
+                .given(new Belief(ofKey, latestNoises[spans - piece]), SURPRISE);
+        double pace = counted[piece] / ofGroup;
+        double mean = pace * latest.mean();
+        return new Belief(
+                mean,
+                square(NOW * mean) + square(pace * LATEST_SPANS) * misfit
+                        + square(pace) * latest.variance()
+                        + square(counted[piece]) * shareVariance);
+    }
+}
