@@ -10,6 +10,7 @@ import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
 import hushcount.server.read.release.Cadence;
+import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
@@ -48,7 +49,12 @@ class LargeReadTest extends WithStagedNode {
         var _ = Timeline.stepping(latest.view(), latest.minute() - 299, latest.minute(), 1, room);
         assertThat(reserved.getAndSet(0)).isGreaterThan(300 * 200);
         var _ = Timeline.per(
-                latest.view(), latest.minute() - 299, latest.minute(), new Cadence(1, Cadence.Unit.MINUTES), room);
+                latest.view(),
+                latest.minute() - 299,
+                latest.minute(),
+                new Cadence(1, Cadence.Unit.MINUTES),
+                LocalDays.UTC,
+                room);
         assertThat(reserved.get()).isGreaterThan(300 * 200);
     }
 
