@@ -1,4 +1,5 @@
 package hushcount.privacy.noise;
+import java.util.stream.IntStream;
 
 import hushcount.privacy.Tree;
 import java.util.List;
@@ -14,11 +15,17 @@ final class UnsaltedNoise implements TreeNoise {
 
     @Override
     public void derive(Source gaussians, Salts ignored, int first, int last, double[] byMinute) {
-        for (int minute = first; minute <= last; minute++) {
+        derive(gaussians, ignored, IntStream.rangeClosed(first, last).toArray(), byMinute);
+    }
+
+    @Override
+    public void derive(Source gaussians, Salts ignored, int[] minutes, double[] byMinute) {
+        for (int i = 0; i < minutes.length; i++) {
+            int minute = minutes[i];
             double sum = 0;
             for (int level = 0; level < Tree.LEVELS; level++) {
                 int node = Tree.node(level, minute);
-                if (minute == first || node != Tree.node(level, minute - 1)) {
+                if (i == 0 || node != Tree.node(level, minutes[i - 1])) {
                     byNode[node] = gaussians.of(0, node);
                 }
                 sum += Tree.weight(shares, level, minute) * byNode[node];

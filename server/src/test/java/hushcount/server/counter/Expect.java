@@ -1,4 +1,5 @@
 package hushcount.server.counter;
+import hushcount.privacy.estimate.filter.Estimators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,7 +100,7 @@ final class Expect {
                         reference.published(key, minute),
                         rising && !isHidden(key, since) ? reference.published(key, since) : 0,
                         rising && isHidden(key, since),
-                        Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
+                        Waypoints.of(Estimators.waypointMinutes(day.day().plan().calibration().versions(), Minutes.ofDay(minute)), at -> shownAt(key, at))))
                 .toList();
     }
 

@@ -1,4 +1,5 @@
 package hushcount.server.http;
+import hushcount.privacy.estimate.filter.Estimators;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
@@ -138,7 +139,7 @@ final class StagedCounters implements CounterReader {
                         count(publisher, key, minute),
                         since == null || isHidden(day, key, since) ? 0 : count(publisher, key, since),
                         since != null && isHidden(day, key, since),
-                        Waypoints.of(minute - midnight, at -> count(publisher, key, midnight + at))));
+                        Waypoints.of(Estimators.waypointMinutes(day.day().plan().calibration().versions(), minute - midnight), at -> count(publisher, key, midnight + at))));
     }
 
     @Override

@@ -123,6 +123,7 @@ final class DoubtReader {
                 highest,
                 Math.max(1, ceiling(minute) * (1 + day.ratio()) / ofDay),
                 day.ratio(),
+                (Math.max(highest, (everyone == null ? this : everyone).ceiling(minute)) - 1) * (1 + day.ratio()),
                 repeats(since, minute, ratio),
                 overflow >= MOST_OVERFLOW || isFrozen(pieces, day),
                 Math.clamp(caps.perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED));

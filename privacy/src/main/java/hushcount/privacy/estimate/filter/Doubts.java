@@ -17,7 +17,7 @@ import hushcount.privacy.estimate.TimingBias;
  * @param unbounded too few events were counted, or followed, to bound any key from above
  * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
  */
-record Doubts(double lowest, double highest, double ceiling, double dayRatio, RepeatLosses repeats, boolean unbounded, int run) {
+record Doubts(double lowest, double highest, double ceiling, double dayRatio, double unmeasured, RepeatLosses repeats, boolean unbounded, int run) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 
@@ -46,7 +46,7 @@ record Doubts(double lowest, double highest, double ceiling, double dayRatio, Re
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
         double up = usualUp + ownRepeats;
-        double late = (highest - 1) * (1 + dayRatio) * Math.min(6, square(ratio / Math.max(0.01, dayRatio)));
+        double late = unmeasured * Math.min(6, square(ratio / Math.max(0.01, dayRatio)));
         double mostUp = Math.max(usualUp, Math.max((ceiling - 1) * (1 + ratio), late)) + ceiling * ownRepeats;
         double chance = run * ratio * Math.abs(raw.mean());
         double variance = raw.variance() + chance;

@@ -147,6 +147,6 @@ public final class ReadServer implements AutoCloseable {
         }
         Catalogue catalogue = Catalogue.of(scan.filter().catalogue(), files)
                 .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
-        return releases.get(shard, history, scan).scan(scan, catalogue).encode();
+        return releases.get(shard, history, scan).scan(scan, history, catalogue).encode();
     }
 }

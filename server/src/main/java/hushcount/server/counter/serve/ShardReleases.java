@@ -1,4 +1,5 @@
 package hushcount.server.counter.serve;
+import hushcount.server.counter.tally.EarlierCounts;
 
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
@@ -12,6 +13,7 @@ final class ShardReleases {
 
     private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final SpanTotals totals = new SpanTotals();
+    private final EarlierCounts earlierCounts = new EarlierCounts();
     private final long mostBytes;
     private long bytes;
 
@@ -39,7 +41,7 @@ final class ShardReleases {
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {
-                slot.release = new ShardRelease(shard, history, scan, totals);
+                slot.release = new ShardRelease(shard, history, scan, totals, earlierCounts);
                 admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
             return slot.release;

@@ -1,4 +1,5 @@
 package hushcount.server.read.figure;
+import hushcount.privacy.estimate.filter.Estimators;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
@@ -55,7 +56,7 @@ public final class DayFigures {
                         preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
-                .flatMap(minute -> Estimator.tallyMinutes(minute - midnight))
+                .flatMap(minute -> Estimators.tallyMinutes(parameters.versions(), minute - midnight))
                 .map(minute -> midnight + minute);
         tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
     }
@@ -66,8 +67,7 @@ public final class DayFigures {
             Estimator.Published published =
                     want(Tallies.keys(release.parameters(), group.keyIndex, group.values, group.preferred));
             estimator = group.values.isEmpty()
-                    ? new Estimator(
-                            release.calibration(),
+                    ? Estimators.ofEveryone(release.calibration(), release.firstWithValues() - midnight,
                             group.keyIndex,
                             published,
                             want(HeavyListening.keys(release.parameters())))
@@ -93,22 +93,25 @@ public final class DayFigures {
     IntStream waypointMinutes(int minute) {
         return estimators.isEmpty()
                 ? IntStream.empty()
-                : Waypoints.minutes(minute - midnight).map(ofDay -> midnight + ofDay);
+                : IntStream.of(waypointMinutesOfDay(minute)).map(ofDay -> midnight + ofDay);
     }
 
     /** @param published by minute */
     Waypoints waypoints(int minute, IntFunction<@Nullable Long> published) {
         return estimators.isEmpty()
                 ? Waypoints.NONE
-                : Waypoints.of(minute - midnight, ofDay -> published.apply(midnight + ofDay));
+                : Waypoints.of(waypointMinutesOfDay(minute), ofDay -> published.apply(midnight + ofDay));
+    }
+
+    private int[] waypointMinutesOfDay(int minute) {
+        return Estimators.waypointMinutes(release.parameters().versions(), minute - midnight);
     }
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
         int ofDay = minute - midnight;
-        Waypoints before = waypoints.from(release.firstReadOfDay() - midnight, ofDay);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));
+                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, waypoints, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {

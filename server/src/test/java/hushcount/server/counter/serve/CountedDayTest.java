@@ -179,7 +179,7 @@ class CountedDayTest {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
             assertThat(new ShardReleases(1 << 28)
                             .get(0, History.ofArchive(PLAN, archive.contents()), scan)
-                            .scan(scan, Catalogue.EMPTY)
+                            .scan(scan, history, Catalogue.EMPTY)
                             .rows())
                     .extracting(Row::key)
                     .containsExactlyInAnyOrderElementsOf(keys);
