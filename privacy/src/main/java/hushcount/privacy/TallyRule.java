@@ -19,7 +19,14 @@ public final class TallyRule {
     static final int NO_TIER = -1;
     public static final int COUNTED_TIER = 0;
 
+    /** From version 4 of the estimator on, it samples the counted events that fill their listener's cap on their key. */
+    public static final int FILLING_TIER = 5;
+
+    /** Its stride is this many times the counted tier's. */
+    public static final int FILLING_SPARSENESS = 3;
+
     private static final int MOST_COUNTED = 12;
+    private static final int MOST_FILLING = MOST_COUNTED / FILLING_SPARSENESS;
     private static final List<Integer> CAPPED_CAPACITIES = List.of(24, 12, 8, 8);
     private static final List<Integer> CAPPED_SPARSENESS = List.of(1, 8, 64, 512);
 
@@ -68,10 +75,12 @@ public final class TallyRule {
         markReciprocal = Long.divideUnsigned(-1, markUnits);
     }
 
+    /** With the tier of filling events, if there is one. */
     public static int tiers(RuleVersions versions) {
-        return 1 + (versions.talliesHaveTiers() ? CAPPED_CAPACITIES.size() : 1);
+        return 1 + (versions.talliesHaveTiers() ? CAPPED_CAPACITIES.size() : 1) + (versions.talliesFilling() ? 1 : 0);
     }
 
+    /** The counted tier and the capped ones, which together stand for all events. */
     public int tiers() {
         return strides.length;
     }
@@ -102,6 +111,11 @@ public final class TallyRule {
         return sampled ? COUNTED_TIER : NO_TIER;
     }
 
+    /** Whether a counted event that was sampled lies on one of the marks of {@link #FILLING_TIER}, which are every third. */
+    boolean isOnFillingMark(long spentUnits, long listenerHash) {
+        return (spentUnits + (listenerHash & PHASE_MASK)) / markUnits % FILLING_SPARSENESS == 0;
+    }
+
     /** The remainder by the marks' distance, without the division that would take as long as all the caps. */
     private long sinceMark(long units) {
         long beyond = units - Math.unsignedMultiplyHigh(units, markReciprocal) * markUnits - markUnits;
@@ -109,7 +123,7 @@ public final class TallyRule {
     }
 
     boolean usesUpCapacity(int tier) {
-        return !tiered || tier != COUNTED_TIER;
+        return !tiered || (tier != COUNTED_TIER && tier != FILLING_TIER);
     }
 
     /** How many events each sampled one stands for. */
@@ -124,7 +138,7 @@ public final class TallyRule {
     /** The most events of one listener and day that are sampled, and so the most keys of groups that they touch. */
     static int mostSampled(RuleVersions versions) {
         return versions.talliesHaveTiers()
-                ? MOST_COUNTED
+                ? MOST_COUNTED + (versions.talliesFilling() ? MOST_FILLING : 0)
                         + CAPPED_CAPACITIES.stream().mapToInt(each -> each).sum()
                 : Tallies.NORM;
     }

@@ -259,6 +259,16 @@ public final class TallyReader {
                 / (counted + deviations * Math.sqrt(noise + counted));
     }
 
+    /** The least share of the counted events that filled their listener's cap on their key. Only everyone's is read. */
+    public double leastFillingShare(int minute) {
+        double noise = square(calibration.stddev(tallyIndex, minute));
+        double filling = Math.max(0, value(TallyRule.FILLING_TIER, minute));
+        double counted = Math.max(1, counted(minute));
+        return TallyRule.FILLING_SPARSENESS
+                * (filling - Interval.Z_95 * Math.sqrt(noise + filling))
+                / (counted + Interval.Z_95 * Math.sqrt(noise + counted));
+    }
+
     private Belief[] tiersAt(int minute) {
         return tiersByMinute.computeIfAbsent(minute, _ -> {
             double noise = square(calibration.stddev(tallyIndex, minute));

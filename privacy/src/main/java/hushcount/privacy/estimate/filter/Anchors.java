@@ -20,6 +20,11 @@ final class Anchors {
         return (minute + 1) / ANCHOR_SPAN * ANCHOR_SPAN - 1;
     }
 
+    /** Where the day so far is best read: at its last anchor, or at this minute while it has none. */
+    static int quietest(int minute) {
+        return through(minute) == MIDNIGHT ? minute : through(minute);
+    }
+
     static int[] before(int minute) {
         int[] anchors = new int[minute / ANCHOR_SPAN];
         Arrays.setAll(anchors, Anchors::endOf);

@@ -14,56 +14,75 @@ import hushcount.privacy.estimate.TimingBias;
  * @param lowest the group's ratio may be this many times the one in use, which is at most 1
  * @param highest its raw events may be this many times what that ratio gives
  * @param ceiling the same if the audience plays as much as is not ruled out, which a small one's tallies hardly do
+ * @param dayRatio the ratio of the day so far
+ * @param unmeasured how much higher that may be
  * @param unbounded too few events were counted, or followed, to bound any key from above
- * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
  */
-record Doubts(double lowest, double highest, double ceiling, double dayRatio, double unmeasured, RepeatLosses repeats, boolean unbounded, int run) {
+record Doubts(
+        double lowest,
+        double highest,
+        double ceiling,
+        double dayRatio,
+        double unmeasured,
+        RepeatLosses repeats,
+        boolean unbounded) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 
     /** It is up to this much more while few events are refused, since those come from a few, unusual listeners. */
     private static final double RARE_REFUSALS_SPREAD = 0.3;
 
+    /** Refusals that went unmeasured are up to this many times as dense in the last hours as in the whole day. */
+    private static final double LATE_OVER_DAY = 6;
+
+    /** In standard deviations. What the filter has added beyond this was no noise of the key's. */
+    private static final double CLEAR = 3;
+
     /**
-     * A key's estimate with its interval.
+     * A key's estimate with its interval. Biases have the value's sign, so that they cancel in a sum of keys that are mere noise.
      *
      * @param direct what the value would be if no noise had been taken out. A sum shows where that was wrong for all its keys.
      * @param before the key's count at the period's start
      */
     Estimate around(Belief raw, Belief direct, Profile.Timing timing, long before, long now) {
-        long value = Math.round(raw.mean());
         double ratio = timing.ratio();
-        double counted = raw.mean() / (1 + ratio);
         double kept = 1 / (1 + ratio);
-        double taste = StrictMath.exp(
-                Interval.Z_95 * (TASTE_SPREAD + RARE_REFUSALS_SPREAD * square(kept * kept * kept)));
-        double down = Math.min(
-                ratio,
-                hypot(
-                        hypot(Math.max((1 - lowest) * ratio, timing.down()), ratio - ratio / taste),
-                        ratio * repeats.shareOnOtherKeys(now)));
-        double ownRepeats = repeats.ratioOfKey(before, now);
+        double counted = kept * raw.mean();
+        double taste =
+                StrictMath.exp(Interval.Z_95 * (TASTE_SPREAD + RARE_REFUSALS_SPREAD * square(kept * kept * kept)));
+
+        double usualDown = hypot(Math.max((1 - lowest) * ratio, timing.down()), ratio - ratio / taste);
+        double down = Math.min(ratio, hypot(usualDown, ratio * repeats.shareOnOtherKeys(now)));
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
-        double up = usualUp + ownRepeats;
-        double late = unmeasured * Math.min(6, square(ratio / Math.max(0.01, dayRatio)));
-        double mostUp = Math.max(usualUp, Math.max((ceiling - 1) * (1 + ratio), late)) + ceiling * ownRepeats;
-        double chance = run * ratio * Math.abs(raw.mean());
+        double ownRepeats = repeats.ratioOfKey(before, now);
+        double mostUp = Math.max(usualUp, unmeasuredAt(ratio)) + ceiling * ownRepeats;
+
+        double added = raw.mean() - direct.mean();
+        double clearlyAdded = new Belief(0, 0)
+                .given(new Belief(added, direct.variance()), CLEAR)
+                .mean();
+        long value = Math.round(raw.mean());
+        double chance = repeats.run() * ratio * Math.abs(raw.mean());
         double variance = raw.variance() + chance;
         var upperEnd = new Estimate.UpperEnd(square(ceiling) * raw.variance() + chance, counted * mostUp);
-        double assumed = raw.mean() - direct.mean();
-        double clear = new Belief(0, 0).given(new Belief(assumed, direct.variance()), 3).mean();
         return new Estimate(
                 value,
                 variance,
-                counted * down + (clear * counted > 0 ? clear : 0),
-                counted * up,
+                counted * down + (clearlyAdded * counted > 0 ? clearlyAdded : 0),
+                counted * (usualUp + ownRepeats),
                 upperEnd,
-                new TimingBias(assumed, 0, -assumed, raw.mean()).rounded(),
+                new TimingBias(added, 0, -added, raw.mean()).rounded(),
                 1 - kept,
                 Math.max(1, Math.abs((double) value)),
                 unbounded || repeats.mayHideOn(now),
-                Estimate.mayBeFarOff(value, variance, counted * down, upperEnd),
+                Estimate.mayBeFarOff(value, variance, counted * (repeats.common() ? usualDown : down), upperEnd),
                 true);
+    }
+
+    /** The hardest refusals to measure are those of the heaviest listeners, and they come where the ratio is high already. */
+    private double unmeasuredAt(double ratio) {
+        double density = Math.min(LATE_OVER_DAY, square(ratio / Math.max(Traffic.SLIGHT_RATIO, dayRatio)));
+        return Math.max((ceiling - 1) * (1 + ratio), unmeasured * density);
     }
 }

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 /** Picks the estimator that a day's plan names, and says which published values it reads. Minutes are minutes of the day. */
 public final class Estimators {
     private Estimators() {}
-    public static void tune() { KeyFilter.MISFIT=Double.parseDouble(System.getProperty("mis", "3")); KeyFilter.NOW=Double.parseDouble(System.getProperty("now", "0.05")); TrafficReader.GP=Double.parseDouble(System.getProperty("gp", "0.03")); KeyFilter.DRIFT=Double.parseDouble(System.getProperty("drift","0.03")); KeyFilter.LEAST_FITTED=Double.parseDouble(System.getProperty("fitted","7")); KeyFilter.PACE_SPREAD=Double.parseDouble(System.getProperty("pace","0.2")); DoubtReader.NOBOTS=Boolean.getBoolean("nobots");}
 
     /**
      * For the main key or a rollup, from the tallies over everyone. It serves keys that belong to no group.

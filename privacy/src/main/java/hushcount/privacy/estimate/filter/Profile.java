@@ -43,13 +43,14 @@ final class Profile {
         for (int i = 0; i < ratios.length; i++) {
             double within = WAY_TO_NEIGHBOUR * Math.max(stepTo(pieces, i, i - 1), stepTo(pieces, i, i + 1));
             down[i] = Math.min(ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
-            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(3) - ratios[i]), within);
+            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]), within);
         }
     }
 
     /**
-     * Splits a key into a part that is played like its group, and what it has beyond that in single pieces. A negative count
-     * is taken for the mirror image of a positive one, so that keys of mere noise cancel in a sum.
+     * A key's own ratio, and the doubts of the pieces in which it was played more than its group. Those are found in two ways:
+     * single pieces that stand out, and a lean over many that do not. Both fade for a key of mere noise, and a negative count is
+     * taken for the mirror image of a positive one, so that such keys cancel in a sum.
      */
     Timing timing(double[] events) {
         double all = sum(events);
@@ -74,6 +75,7 @@ final class Profile {
             }
         }
         double more = Math.max(1, surplus / Math.max(1, Math.abs(all)));
+        // For a large key, this is 1 over its count.
         double perEvent = all / (square(all) + square(LEAST_TIMED) * noises[0] + 1);
         return new Timing(
                 Math.max(0, mean + beyondMean * perEvent),

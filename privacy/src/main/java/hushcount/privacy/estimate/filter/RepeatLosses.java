@@ -11,8 +11,11 @@ import static hushcount.privacy.estimate.Belief.square;
  * @param doubted the share of the refusals in the ratio that may lie on a few keys alone
  * @param leftOut the refusals that the ratio leaves out as those of bots, for each one that it holds
  * @param unplaced the share of all events that was refused on keys which cannot be named
+ * @param common most of what is counted lies on keys that their listeners repeat up to the cap. The refused repeats then lie on
+ *     most keys too, so values are shown. The lower end still allows for a key that nobody repeats.
+ * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
  */
-record RepeatLosses(double fullCount, double mostRefused, double doubted, double leftOut, double unplaced) {
+record RepeatLosses(double fullCount, double mostRefused, double doubted, double leftOut, double unplaced, boolean common, int run) {
     /** A hit is taken to have at least this share of its group's listeners. */
     private static final double LEAST_AUDIENCE = 0.8;
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * ratio of refused to counted events in that piece. So it does not matter when the key was played, or when its listeners came.
  * It assumes that they are capped as often as the group's other listeners at the same time.
  *
- * <p>{@link TrafficReader} gives the ratios, {@link KeyFilter} takes noise out of a running total, and {@link Doubts} gives the
+ * <p>{@link TrafficReader} gives the ratios, {@link NoiseFilter} takes noise out of a running total, and {@link Doubts} gives the
  * interval. A change is not filtered, since a filter would damp the very movement that is asked for.
  */
 final class SpanEstimator implements Estimator {
@@ -35,24 +35,26 @@ final class SpanEstimator implements Estimator {
     private final AnchorNoise noise;
     private final TallyRule rule;
     private final TallyReader tallies;
-    private final HeavyListening activity;
+    private final Demand demand;
+    private final TrafficReader traffic;
+    private final RepeatReader repeats;
     private final DoubtReader doubts;
     private final Map<Integer, Period> periods = new HashMap<>();
     private final Map<Integer, Scales> atAnchors = new HashMap<>();
 
     SpanEstimator(Calibration calibration, int keyIndex, Published everyones, Published activity) {
-        this(calibration, keyIndex, everyones, new HeavyListening(calibration, activity), null);
+        this(calibration, keyIndex, everyones, new Demand(new HeavyListening(calibration, activity), keyIndex == 0), null);
     }
 
     private SpanEstimator(
             Calibration calibration,
             int keyIndex,
             Published published,
-            HeavyListening activity,
+            Demand demand,
             @Nullable SpanEstimator everyone) {
         this.calibration = calibration;
         this.keyIndex = keyIndex;
-        this.activity = activity;
+        this.demand = demand;
         keyVariance = square(calibration.scale(keyIndex));
         noise = AnchorNoise.of(calibration.levelShares());
         int owner = Tallies.ownerOf(calibration.parameters(), keyIndex);
@@ -63,12 +65,15 @@ final class SpanEstimator implements Estimator {
                 Tallies.indexOf(everyone == null ? Tallies.ALL_COUNTED : Tallies.GROUP_COUNTED, owner),
                 published,
                 everyone == null ? null : everyone.tallies);
-        doubts = new DoubtReader(calibration, keyIndex, tallies, activity, everyone == null ? null : everyone.doubts);
+        // Preferred keys and the others have tallies apart, while the activity is of both.
+        traffic = new TrafficReader(tallies, anchor -> calibration.preferredKeys() == null ? demand.ratioForPoints(anchor) : 0, everyone == null ? null : everyone.traffic);
+        repeats = new RepeatReader(calibration.parameters().capsOf(keyIndex), tallies, traffic, demand, everyone == null ? null : everyone.repeats);
+        doubts = new DoubtReader(calibration.parameters().caps().selfSet(), tallies, traffic, repeats, everyone == null ? null : everyone.doubts);
     }
 
     @Override
     public Estimator ofGroup(Published groups) {
-        return new SpanEstimator(calibration, keyIndex, groups, activity, this);
+        return new SpanEstimator(calibration, keyIndex, groups, demand, this);
     }
 
     @Override
@@ -96,15 +101,14 @@ final class SpanEstimator implements Estimator {
     }
 
     private Scales withPresent(Scales ended, int minute) {
-        return ended.followedBy(doubts.traffic().present(minute), doubts.mostRatio(), doubts.shareOfBots(Anchors.through(minute - 1)));
+        return ended.followedBy(traffic.present(minute), doubts.mostRatio(), repeats.shareOfBots(minute - 1));
     }
 
     private Scales at(int anchor) {
-        TrafficReader traffic = doubts.traffic();
         return anchor == MIDNIGHT
                 ? Scales.NONE
                 : atAnchors.computeIfAbsent(anchor, _ -> Scales.of(traffic.spans(anchor), traffic.whole(anchor).ratio(), doubts.mostRatio())
-                        .without(doubts.shareOfBots(anchor)));
+                        .without(repeats.shareOfBots(anchor)));
     }
 
     /** All that the group's keys share in one period. */
@@ -112,21 +116,21 @@ final class SpanEstimator implements Estimator {
         private final int[] cuts;
         private final Profile profile;
         private final Doubts open;
-        private final @Nullable KeyFilter filter;
+        private final @Nullable NoiseFilter filter;
 
         /** By the number of anchors at which a key was hidden; 0 until it is needed. */
         private final double[] directVariances;
 
         Period(int since, int minute) {
             cuts = Anchors.cuts(since, minute);
-            List<Traffic> pieces = doubts.traffic().pieces(cuts);
+            List<Traffic> pieces = traffic.pieces(cuts);
             double[] noises = new double[pieces.size()];
             Arrays.setAll(noises, i -> keyVariance * noise.varianceOfChange(cuts[i], cuts[i + 1]));
-            Scales scales = since == MIDNIGHT ? ofDay(minute) : Scales.of(pieces, TrafficReader.ratioOf(pieces), doubts.mostRatio()).without(doubts.shareOfBots(Anchors.through(minute)));
+            Scales scales = since == MIDNIGHT ? ofDay(minute) : Scales.of(pieces, Traffic.ratioOf(pieces), doubts.mostRatio()).without(repeats.shareOfBots(minute));
             profile = new Profile(pieces, scales, noises);
             open = doubts.between(since, minute, pieces, profile.scales.meanRatio(pieces.size()));
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
-                    ? new KeyFilter(cuts, profile, noise, keyVariance)
+                    ? new NoiseFilter(cuts, profile, noise, keyVariance)
                     : null;
             directVariances = new double[pieces.size()];
         }

@@ -1,4 +1,5 @@
 package hushcount.privacy.estimate.filter;
+import java.util.List;
 
 import static hushcount.privacy.estimate.Belief.square;
 
@@ -12,6 +13,9 @@ import hushcount.privacy.estimate.Belief;
  * @param kept the share of them that was counted
  */
 record Traffic(Belief events, Belief kept) {
+    /** Ratios below this are mostly noise. */
+    static final double SLIGHT_RATIO = 0.01;
+
     /** No ratio of refused to counted events is taken to be higher than 1 over this. */
     private static final double LEAST_KEPT = 0.001;
 
@@ -42,6 +46,23 @@ record Traffic(Belief events, Belief kept) {
     Belief keptAt(double timesTheRatio) {
         double share = 1 / (1 + timesTheRatio * ratio());
         return new Belief(share, kept.variance() * square(timesTheRatio * square(share * (1 + ratio()))));
+    }
+
+    /** Of some minutes together. */
+    static double ratioOf(List<Traffic> pieces) {
+        double counted = 0;
+        for (Traffic piece : pieces) {
+            counted += piece.events.mean() / (1 + piece.ratio());
+        }
+        return Math.max(0, eventsOf(pieces) / counted - 1);
+    }
+
+    static double eventsOf(List<Traffic> pieces) {
+        double events = 0;
+        for (Traffic piece : pieces) {
+            events += piece.events.mean();
+        }
+        return events;
     }
 
     private static double ratioOf(double keptShare) {

@@ -29,9 +29,12 @@ final class TrafficReader {
     private static final double PRESENT_SURPRISE = 4;
 
     /** How far the events of a part are expected to be from their usual share of the whole, relative to that. */
-    private static final double PACE_SPREAD = 0.2;
+    private static final double PACE_SPREAD = 0.4;
 
-    /** The same for the lesser of the kept and the refused share, between neighbouring minutes. */
+    /** The same for the present minutes against the last span. It is tight, since their noise would make large keys swing. */
+    private static final double PRESENT_PACE_SPREAD = 0.03;
+
+    /** How far the lesser of the kept and the refused share is expected to differ between neighbouring minutes, relative to itself. */
     private static final double NEAR_SPREAD = 0.15;
 
     /** And between a day's halves, or between a group and everyone. */
@@ -43,7 +46,6 @@ final class TrafficReader {
     /** A measured share's variance depends on the share. It settles in so many rounds. */
     private static final int ROUNDS = 3;
 
-    static double GP = Double.parseDouble(System.getProperty("gp", "0.03"));
     private final TallyReader tallies;
     private final IntToDoubleFunction explainedRatio;
     private final @Nullable TrafficReader everyone;
@@ -52,13 +54,18 @@ final class TrafficReader {
     private final Map<Integer, Traffic> wholes = new HashMap<>();
 
     /**
-     * @param explainedRatio by minute, what everyone's ratio is expected to be before any tally is read
+     * @param explainedRatio by anchor, what everyone's ratio is expected to be before any tally is read
      * @param everyone null if these are everyone's tallies
      */
     TrafficReader(TallyReader tallies, IntToDoubleFunction explainedRatio, @Nullable TrafficReader everyone) {
         this.tallies = tallies;
         this.explainedRatio = explainedRatio;
         this.everyone = everyone;
+    }
+
+    /** What everyone's ratio is expected to be before any tally is read. */
+    double explainedRatio(int minute) {
+        return explainedRatio.applyAsDouble(Anchors.through(minute));
     }
 
     /** The day so far as a whole. */
@@ -68,7 +75,7 @@ final class TrafficReader {
 
     private Traffic readWhole(int minute) {
         Belief kept = everyone == null
-                ? new Belief(1 / (1 + explainedRatio.applyAsDouble(minute)), square(UNEXPLAINED_SPREAD))
+                ? new Belief(1 / (1 + explainedRatio(minute)), square(UNEXPLAINED_SPREAD))
                 : loosened(everyone.whole(minute).kept(), FAR_SPREAD);
         // The sparse tiers' noise can hide from the sum what the first one shows clearly.
         double most = Math.min(kept.mean(), 1 / (1 + tallies.leastRatio(minute, SURPRISE)));
@@ -117,7 +124,7 @@ final class TrafficReader {
                 ? (double) (minute - anchor) / ANCHOR_SPAN
                 : everyone.present(minute).events().mean()
                         / everyone.spans(anchor).getLast().events().mean();
-        return new Belief(pace * last.mean(), square(pace * GP * last.mean()));
+        return new Belief(pace * last.mean(), square(pace * PRESENT_PACE_SPREAD * last.mean()));
     }
 
     /** The share of the last span. A group's moves from there as everyone's has. */
@@ -140,7 +147,8 @@ final class TrafficReader {
         if (start < cuts[0]) {
             Traffic span = pieces.getFirst();
             double part = (double) (cuts[1] - cuts[0]) / (cuts[1] - start);
-            pieces.set(0, partOf(span, part, 1, NEAR_SPREAD, cuts[0], cuts[1]));
+            TallyReader.Sample sample = tallies.between(cuts[0], cuts[1]);
+            pieces.set(0, new Traffic(eventsOf(span, part, sample), keptShare(span, 1, NEAR_SPREAD, sample)));
         }
         return pieces;
     }
@@ -161,38 +169,63 @@ final class TrafficReader {
             spans[from] = whole;
             return;
         }
-        int middle = from + Integer.highestOneBit(to - from - 1);
         double all = whole.events().mean();
+        if (usual != null && all < tallies.events(tallies.scale())) {
+            resemble(whole, from, to, usual, spans);
+            return;
+        }
+        int middle = from + Integer.highestOneBit(to - from - 1);
+        TallyReader.Sample earlySample = tallies.between(endBefore(from), endBefore(middle));
+        TallyReader.Sample lateSample = tallies.between(endBefore(middle), endBefore(to));
         double part = usual == null
                 ? (double) (middle - from) / (to - from)
-                : eventsOf(usual.subList(from, middle)) / eventsOf(usual.subList(from, to));
-        double early = eventsOf(whole, part, endBefore(from), endBefore(middle)).mean();
-        double late = eventsOf(whole, 1 - part, endBefore(middle), endBefore(to)).mean();
-        double first = all * early / (early + late);
+                : Traffic.eventsOf(usual.subList(from, middle)) / Traffic.eventsOf(usual.subList(from, to));
+        Belief early = eventsOf(whole, part, earlySample);
+        Belief late = eventsOf(whole, 1 - part, lateSample);
+        double toFit = all / (early.mean() + late.mean());
+        early = new Belief(toFit * early.mean(), early.variance());
+        late = new Belief(toFit * late.mean(), late.variance());
+
         // Listeners run out of points, so a ratio usually grows in step with the events that came before.
-        double earlyTimes = usual == null ? (before + first / 2) / (before + all / 2) : times(usual, from, middle, from, to);
-        double lateTimes =
-                usual == null ? (before + (first + all) / 2) / (before + all / 2) : times(usual, middle, to, from, to);
+        double atMiddle = before + all / 2;
+        double earlyTimes = usual == null
+                ? (before + early.mean() / 2) / atMiddle
+                : times(usual.subList(from, middle), usual.subList(from, to));
+        double lateTimes = usual == null
+                ? (before + all - late.mean() / 2) / atMiddle
+                : times(usual.subList(middle, to), usual.subList(from, to));
         double spread = NEAR_SPREAD + (FAR_SPREAD - NEAR_SPREAD) * all / (before + all);
-        Traffic left = partOf(whole, part, earlyTimes, spread, endBefore(from), endBefore(middle));
-        Traffic right = partOf(whole, 1 - part, lateTimes, spread, endBefore(middle), endBefore(to));
-        halve(withEvents(left, first), from, middle, before, usual, spans);
-        halve(withEvents(right, all * late / (early + late)), middle, to, before + first, usual, spans);
+        Traffic first = new Traffic(early, keptShare(whole, earlyTimes, spread, earlySample));
+        Traffic second = new Traffic(late, keptShare(whole, lateTimes, spread, lateSample));
+        halve(first, from, middle, before, usual, spans);
+        halve(second, middle, to, before + early.mean(), usual, spans);
     }
 
-    private Traffic partOf(Traffic whole, double part, double timesTheRatio, double spread, int since, int until) {
-        return new Traffic(
-                eventsOf(whole, part, since, until),
-                keptShare(loosened(whole.keptAt(timesTheRatio), spread), tallies.between(since, until), SURPRISE));
+    /** Spans that together have far fewer events than their tallies have noise are taken to be like everyone's. */
+    private static void resemble(Traffic whole, int from, int to, List<Traffic> usual, Traffic[] spans) {
+        double events = Traffic.eventsOf(usual.subList(from, to));
+        double ratio = Traffic.ratioOf(usual.subList(from, to));
+        for (int i = from; i < to; i++) {
+            double part = usual.get(i).events().mean() / events;
+            spans[i] = new Traffic(
+                    new Belief(part * whole.events().mean(), square(part) * whole.events().variance()),
+                    loosened(whole.keptAt(times(usual.get(i).ratio(), ratio)), FAR_SPREAD));
+        }
     }
 
-    private Belief eventsOf(Traffic whole, double part, int since, int until) {
+    /** Of some of a whole's minutes, which are expected to have this part of its events. */
+    private Belief eventsOf(Traffic whole, double part, TallyReader.Sample sample) {
         double all = whole.events().mean();
         return new Belief(
                         part * all,
-                        square(part) * whole.events().variance() + square(2 * PACE_SPREAD * part * (1 - part) * all))
-                .given(eventsOf(tallies.between(since, until)), SURPRISE)
+                        square(part) * whole.events().variance() + square(PACE_SPREAD * part * (1 - part) * all))
+                .given(eventsOf(sample), SURPRISE)
                 .within(1, Double.POSITIVE_INFINITY);
+    }
+
+    /** Of some of a whole's minutes, which are expected to have so many times its ratio. */
+    private static Belief keptShare(Traffic whole, double timesTheRatio, double spread, TallyReader.Sample sample) {
+        return keptShare(loosened(whole.keptAt(timesTheRatio), spread), sample, SURPRISE);
     }
 
     private Belief eventsOf(TallyReader.Sample sample) {
@@ -202,30 +235,13 @@ final class TrafficReader {
         return new Belief(tallies.events(sample.events()), square(tallies.events(1)) * variance);
     }
 
-    private static Traffic withEvents(Traffic traffic, double events) {
-        return new Traffic(new Belief(events, traffic.events().variance()), traffic.kept());
+    private static double times(List<Traffic> part, List<Traffic> whole) {
+        return times(Traffic.ratioOf(part), Traffic.ratioOf(whole));
     }
 
-    /** How many times the ratio of some spans is that of the spans around them. Ratios near 0 are mostly noise, and count as alike. */
-    private static double times(List<Traffic> spans, int from, int to, int outerFrom, int outerTo) {
-        double slight = 0.01;
-        return (ratioOf(spans.subList(from, to)) + slight) / (ratioOf(spans.subList(outerFrom, outerTo)) + slight);
-    }
-
-    static double ratioOf(List<Traffic> spans) {
-        double counted = 0;
-        for (Traffic span : spans) {
-            counted += span.events().mean() / (1 + span.ratio());
-        }
-        return Math.max(0, eventsOf(spans) / counted - 1);
-    }
-
-    static double eventsOf(List<Traffic> spans) {
-        double events = 0;
-        for (Traffic span : spans) {
-            events += span.events().mean();
-        }
-        return events;
+    /** Ratios near 0 are mostly noise, and count as alike. */
+    private static double times(double ratio, double other) {
+        return (ratio + Traffic.SLIGHT_RATIO) / (other + Traffic.SLIGHT_RATIO);
     }
 
     private static int endBefore(int span) {

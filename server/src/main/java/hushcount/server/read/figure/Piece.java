@@ -43,8 +43,8 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
     /** The newest estimator also reads a key and its group's tallies at each anchor of the day. */
     private static final int BYTES_PER_KEY_ANCHOR = 14;
 
-    /** That is once for the group, and again for each of its minutes. */
-    private static final int BYTES_PER_GROUP_ANCHOR = 250;
+    private static final int BYTES_PER_GROUP_ANCHOR = 600;
+    private static final int BYTES_PER_GROUP_ANCHOR_MINUTE = 80;
 
     /**
      * Divides a read of one day into pieces.
@@ -66,7 +66,7 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
                 if (estimates && groups.add(Tallies.groupOf(day.parameters(), key))) {
                     bytes += BYTES_PER_GROUP
                             + (long) TALLIES_PER_GROUP * COPIES_OF_KEY * key.length
-                            + (long) BYTES_PER_GROUP_MINUTE * minutes.length + (long) BYTES_PER_GROUP_ANCHOR * anchors * (1 + minutes.length);
+                            + (long) BYTES_PER_GROUP_MINUTE * minutes.length + anchors * (BYTES_PER_GROUP_ANCHOR + (long) BYTES_PER_GROUP_ANCHOR_MINUTE * minutes.length);
                 }
             }
             pieces.add(new Piece(day, minutes, from, to, to - from + TALLIES_PER_GROUP * groups.size(), bytes));

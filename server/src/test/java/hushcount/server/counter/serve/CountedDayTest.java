@@ -177,8 +177,9 @@ class CountedDayTest {
         }
         try (Archive archive = Archive.open(root.resolve("archive"))) {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
+            History history = History.ofArchive(PLAN, archive.contents());
             assertThat(new ShardReleases(1 << 28)
-                            .get(0, History.ofArchive(PLAN, archive.contents()), scan)
+                            .get(0, history, scan)
                             .scan(scan, history, Catalogue.EMPTY)
                             .rows())
                     .extracting(Row::key)

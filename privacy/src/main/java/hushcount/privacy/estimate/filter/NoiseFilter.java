@@ -16,23 +16,29 @@ import java.util.Arrays;
  * <p>The minutes since the last anchor have far more noise. The key is expected to keep its latest pace in them, and its
  * present value counts as far as it can be trusted.
  */
-final class KeyFilter {
+final class NoiseFilter {
     /** How far a key must be from what was expected, in standard deviations, to overrule that. */
-    static double SURPRISE = Double.parseDouble(System.getProperty("sur", "3"));
+    private static final double SURPRISE = 3;
 
     /** How far the steady estimate of a key that fits well is expected to be off, relative to its size. */
-    static double DRIFT = Double.parseDouble(System.getProperty("drift", "0.03"));
+    private static final double DRIFT = 0.03;
 
-    /** How far a key's share of its group in the latest spans is expected to be from that of the day, and the present one from that. */
-    static double PACE_SPREAD = Double.parseDouble(System.getProperty("pace", "0.2"));
+    /** How far a key's share of its group in the latest spans is expected to be from that of the day. */
+    private static final double PACE_SPREAD = 0.2;
 
-    static double MISFIT = Double.parseDouble(System.getProperty("mis", "3"));
-    static double NOW = Double.parseDouble(System.getProperty("now", "0.05"));
+    /** The same for a piece's share against that of the latest spans, where the key's earlier spans show no misfit. */
+    private static final double NEXT_SPREAD = 0.05;
+
+    /** How many standard deviations a misfit must be above what noise gives. */
+    private static final double CLEAR_MISFIT = 3;
+
+    /** As {@link #SURPRISE}, where a false alarm would be multiplied by a high ratio. */
     private static final double CLEAR_SURPRISE = 5;
+
     private static final int LATEST_SPANS = 2;
 
     /** Under this many standard deviations a key is too small to show a misfit. It stays direct, so that sums of such keys are right. */
-    static double LEAST_FITTED = Double.parseDouble(System.getProperty("fitted", "7"));
+    private static final double LEAST_FITTED = 7;
 
     private final double[] counted;
     private final double[] ratios;
@@ -58,15 +64,17 @@ final class KeyFilter {
     /** The part of the present span that is still to come. */
     private final double heldBack;
 
-    /** @param keyVariance the square of the key's noise scale */
-    KeyFilter(int[] cuts, Profile profile, AnchorNoise noise, double keyVariance) {
+    /** For a period from midnight that holds an anchor. {@code keyVariance} is the square of the keys' noise scale. */
+    NoiseFilter(int[] cuts, Profile profile, AnchorNoise noise, double keyVariance) {
         counted = profile.scales.counted();
         ratios = profile.scales.ratios();
         noises = profile.noises;
         int minute = cuts[cuts.length - 1];
         spans = Anchors.through(minute) == minute ? counted.length : counted.length - 1;
         double[] shape = Arrays.copyOf(counted, spans);
-        Arrays.parallelPrefix(shape, Double::sum);
+        for (int i = 1; i < spans; i++) {
+ shape[i] += shape[i - 1];
+}
         fitWeights = noise.solve(shape);
         double precision = 0;
         for (int i = 0; i < spans; i++) {
@@ -132,7 +140,7 @@ final class KeyFilter {
             squares += square(events[i] - share * counted[i]);
             noise += noises[i];
         }
-        return Math.max(0, squares - noise * (1 + MISFIT * Math.sqrt(2.0 / spans))) / spans;
+        return Math.max(0, squares - noise * (1 + CLEAR_MISFIT * Math.sqrt(2.0 / spans))) / spans;
     }
 
     /**
@@ -143,7 +151,7 @@ final class KeyFilter {
         Belief expected = expected(events, piece, share, misfit);
         Belief best = expected.given(new Belief(events[piece], noises[piece]), SURPRISE);
         Belief calm = new Belief(expected.mean(), 0)
-                .given(new Belief(events[piece], noises[piece] + square(NOW * events[piece])), CLEAR_SURPRISE);
+                .given(new Belief(events[piece], noises[piece] + square(NEXT_SPREAD * events[piece])), CLEAR_SURPRISE);
         return new Belief(
                 (1 + meanRatio) * best.mean() + (ratios[piece] - meanRatio) * calm.mean(),
                 square(1 + ratios[piece]) * best.variance());
@@ -163,7 +171,7 @@ final class KeyFilter {
         double mean = pace * latest.mean();
         return new Belief(
                 mean,
-                square(NOW * mean) + square(pace * LATEST_SPANS) * misfit
+                square(NEXT_SPREAD * mean) + square(pace * LATEST_SPANS) * misfit
                         + square(pace) * latest.variance()
                         + square(counted[piece]) * shareVariance);
     }
