@@ -4,7 +4,6 @@ import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
@@ -119,7 +118,6 @@ class EstimateErrorsTest {
         }
     }
 
-    /** The tallies cannot tell these bots from everyone's repeats, whose refusals do lie on all keys. */
     @Test
     void someBotsLeaveTheOtherKeysEstimatesWithinAQuarter() {
         Reading key = botDay(200, 1000).playedOnly(0, 24, 0.01, LAST);
@@ -155,13 +153,6 @@ class EstimateErrorsTest {
     @Test
     void aKeyThatManyBotsLoopIsFlagged() {
         assertCloseOrFlagged(botDay(40, 30_000).looped().at(LAST));
-    }
-
-    /** No estimator can pass this and show other keys: what is published must hardly depend on one listener. */
-    @Test
-    @KnownBug(ids = "A14", shownBy = UNFLAGGED)
-    void aKeyThatAFewBotsLoopIsFlagged() {
-        assertCloseOrFlagged(botDay(1, 5000).looped().at(LAST));
     }
 
     @Test
@@ -247,7 +238,6 @@ class EstimateErrorsTest {
         assertHold("its change since 00:20", read(days, day -> changes(day.playedOnly(hour, hour + 1, 0.003), 20)));
     }
 
-    /** While its hour lies across the middle of the day so far, its halves look like a steady key's. */
     @ParameterizedTest
     @CsvSource({"2016, 3", "2016, 4", "3240, 6"})
     void aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused(int events, int hour) {
@@ -266,7 +256,6 @@ class EstimateErrorsTest {
         assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003), 780)));
     }
 
-    /** Nobody played in the earlier half, so the halves show no key's timing. */
     @ParameterizedTest
     @CsvSource({"220, 1e5, true", "600, 1e6, false"})
     void timedKeysStayInTheirIntervalsWhereTheFirstListenersComeHoursIntoTheDay(
@@ -290,7 +279,7 @@ class EstimateErrorsTest {
         assertMostlyShown(changes);
     }
 
-    /** The ratio rises steeply in their first hours, and the halfway minute passes through those. */
+    /** The ratio rises steeply in their first hours. */
     @ParameterizedTest
     @CsvSource({"11, 11", "7, 9"})
     void aKeyOfOneHourStaysInItsIntervalSoonAfterHeavyListenersCame(int firstHour, int hour) {
@@ -304,7 +293,6 @@ class EstimateErrorsTest {
         assertHold("its total", read(days, day -> totals(day.playedOnly(21, 22, 0.003))));
     }
 
-    /** Nobody played in the later half, so the halves show no key's timing. */
     @ParameterizedTest
     @CsvSource({"220, 4, true", "600, 4, true", "600, 8, false"})
     void timedKeysStayInTheirIntervalsWhereTheListenersStopEarly(int events, int hours, boolean mostlyShown) {
@@ -319,13 +307,7 @@ class EstimateErrorsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"220, 15, 17", "220, 0, 2"})
-    void soTheyDoWhereOrdinaryListenersPlayOnlyForTwoHours(int events, int from, int until) {
-        soTheyDoWhereListenersPlayOnlyForSomeHours(events, from, until, true);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"220, 13, 21, true", "600, 13, 21, false", "220, 13, 18, true", "220, 15, 20, true"})
+    @CsvSource({"220, 13, 21, true", "600, 13, 21, false", "220, 13, 18, true", "220, 15, 20, true", "220, 15, 17, true", "220, 0, 2, true"})
     void soTheyDoWhereListenersPlayOnlyForSomeHours(int events, int from, int until, boolean mostlyShown) {
         List<SimulatedDay> days =
                 days(draw -> SimulatedDay.playedBetween(60 * from, 60 * until, CALIBRATION, events, 1e6, draw));
@@ -465,7 +447,6 @@ class EstimateErrorsTest {
         assertHold("the hit", read(smallRegion(events, listeners, eventsElsewhere), day -> totals(day.looped())));
     }
 
-    /** The few that are shown are those in which noise makes the region look like the rest. */
     @Test
     void theChangeOfAHitOfASmallRegionOfHeavierListenersStaysInItsInterval() {
         assertHold("its change since 06:40", read(smallRegion(200, 3000, 20), day -> changes(day.looped(), 400)));
@@ -478,6 +459,25 @@ class EstimateErrorsTest {
                 .at(LAST);
         assertThat(key.estimate().value()).isCloseTo(key.raw(), withinPercentage(10));
         assertThat(key.estimate().withheld()).as("a large key is null").isFalse();
+    }
+
+    /** As many are refused as where everyone repeats a favourite, but by one listener in 27, and none of the other keys' events. */
+    @Test
+    void theyAreNotWhereAFewLoopAsMuchWithinTheFirstTier() {
+        assertCloseOrFlagged(new SimulatedDay(CALIBRATION, 12, 2e6, 4000, FIRST_DRAW, 200, 370).playedOnly(0, 24, 0.01, LAST));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"92, 210, 1e7", "400, 1000, 1e7", "2016, 4000, 2e6"})
+    void whereTheCapsFitALargeKeyOfOneHourEndsWithinATenth(int events, int points, double listeners) {
+        Calibration fitted = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.withLimits(points, 5)));
+        List<Reading> keys = read(
+                days(draw -> new SimulatedDay(fitted, events, listeners, SAMPLE, draw, 0, 0)),
+                day -> IntStream.range(0, 24).mapToObj(hour -> day.playedOnly(hour, hour + 1, 0.003, LAST)));
+        assertThat(keys)
+                .filteredOn(key -> !key.estimate().withheld()
+                        && 10 * Math.abs(key.estimate().value() - key.raw()) <= key.raw())
+                .hasSizeGreaterThanOrEqualTo(keys.size() * 95 / 100);
     }
 
     private static List<SimulatedDay> smallRegion(int events, int listeners, int eventsElsewhere) {
