@@ -8,6 +8,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
 import hushcount.privacy.estimate.SimulatedDay.Hours;
 import hushcount.privacy.estimate.SimulatedDay.Reading;
 import hushcount.privacy.estimate.SimulatedDay.Track;
@@ -470,7 +471,7 @@ class EstimateErrorsTest {
     @ParameterizedTest
     @CsvSource({"92, 210, 1e7", "400, 1000, 1e7", "2016, 4000, 2e6"})
     void whereTheCapsFitALargeKeyOfOneHourEndsWithinATenth(int events, int points, double listeners) {
-        Calibration fitted = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.withLimits(points, 5)));
+        Calibration fitted = Calibration.of(Parameters.DEFAULT.withCaps(new Caps(points, 5, 0, Repeats.SPACED, Caps.DEFAULT.selfSetting())));
         List<Reading> keys = read(
                 days(draw -> new SimulatedDay(fitted, events, listeners, SAMPLE, draw, 0, 0)),
                 day -> IntStream.range(0, 24).mapToObj(hour -> day.playedOnly(hour, hour + 1, 0.003, LAST)));

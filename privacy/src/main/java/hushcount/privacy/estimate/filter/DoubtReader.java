@@ -1,5 +1,6 @@
 package hushcount.privacy.estimate.filter;
 
+import static hushcount.privacy.estimate.Belief.square;
 import static hushcount.privacy.estimate.filter.Anchors.MIDNIGHT;
 
 import hushcount.privacy.Interval;
@@ -80,15 +81,34 @@ final class DoubtReader {
         }
         double overflow = tallies.overflow(minute, day.ratio());
         highest += overflow * ratio / (1 + ratio);
-        double unmeasured = Math.max(highest, (everyone == null ? this : everyone).ceiling(minute)) - 1;
+        double ceiling = Math.max(1, ceiling(minute) * (1 + day.ratio()) / (1 + ofDay));
+        double[] unmeasured = unmeasured(minute, pieces);
+        for (int i = 0; i < unmeasured.length && since != MIDNIGHT; i++) {
+            ceiling = Math.max(ceiling, 1 + unmeasured[i] / (1 + pieces.get(i).ratio()));
+        }
         return new Doubts(
                 lowest,
                 highest,
-                Math.max(1, ceiling(minute) * (1 + day.ratio()) / (1 + ofDay)),
-                day.ratio(),
-                unmeasured * (1 + day.ratio()),
+                ceiling,
                 repeats.between(since, minute, ratio),
                 overflow >= MOST_OVERFLOW || isFrozen(pieces, day));
+    }
+
+    /**
+     * By piece of a period that ends at this minute: how much higher its ratio may be for refusals that went unmeasured. Those are
+     * the heaviest listeners', who reach the sparse tiers late. So they are taken to grow with the square of the events before.
+     */
+    double[] unmeasured(int minute, List<Traffic> pieces) {
+        double ofDay = ((everyone == null ? this : everyone).ceiling(minute) - 1) * (1 + traffic.whole(minute).ratio());
+        double all = Traffic.eventsOf(traffic.spans(minute));
+        double before = all - Traffic.eventsOf(pieces);
+        double[] byPiece = new double[pieces.size()];
+        for (int i = 0; i < byPiece.length; i++) {
+            double events = pieces.get(i).events().mean();
+            byPiece[i] = Math.max(0, ofDay) * 3 * square((before + events / 2) / all);
+            before += events;
+        }
+        return byPiece;
     }
 
     /** What was expected of the day's ratio is no proof of it. So the lower end rests on the tallies, or on the activity. */

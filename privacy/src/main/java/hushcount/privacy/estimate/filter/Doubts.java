@@ -14,16 +14,12 @@ import hushcount.privacy.estimate.TimingBias;
  * @param lowest the group's ratio may be this many times the one in use, which is at most 1
  * @param highest its raw events may be this many times what that ratio gives
  * @param ceiling the same if the audience plays as much as is not ruled out, which a small one's tallies hardly do
- * @param dayRatio the ratio of the day so far
- * @param unmeasured how much higher that may be
  * @param unbounded too few events were counted, or followed, to bound any key from above
  */
 record Doubts(
         double lowest,
         double highest,
         double ceiling,
-        double dayRatio,
-        double unmeasured,
         RepeatLosses repeats,
         boolean unbounded) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
@@ -31,9 +27,6 @@ record Doubts(
 
     /** It is up to this much more while few events are refused, since those come from a few, unusual listeners. */
     private static final double RARE_REFUSALS_SPREAD = 0.3;
-
-    /** Refusals that went unmeasured are up to this many times as dense in the last hours as in the whole day. */
-    private static final double LATE_OVER_DAY = 6;
 
     /** In standard deviations. What the filter has added beyond this was no noise of the key's. */
     private static final double CLEAR = 3;
@@ -56,7 +49,7 @@ record Doubts(
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
         double ownRepeats = repeats.ratioOfKey(before, now);
-        double mostUp = Math.max(usualUp, unmeasuredAt(ratio)) + ceiling * ownRepeats;
+        double mostUp = Math.max(usualUp, (ceiling - 1) * (1 + ratio)) + ceiling * ownRepeats;
 
         double added = raw.mean() - direct.mean();
         double clearlyAdded = new Belief(0, 0)
@@ -78,11 +71,5 @@ record Doubts(
                 unbounded || repeats.mayHideOn(now),
                 Estimate.mayBeFarOff(value, variance, counted * (repeats.common() ? usualDown : down), upperEnd),
                 true);
-    }
-
-    /** The hardest refusals to measure are those of the heaviest listeners, and they come where the ratio is high already. */
-    private double unmeasuredAt(double ratio) {
-        double density = Math.min(LATE_OVER_DAY, square(ratio / Math.max(Traffic.SLIGHT_RATIO, dayRatio)));
-        return Math.max((ceiling - 1) * (1 + ratio), unmeasured * density);
     }
 }

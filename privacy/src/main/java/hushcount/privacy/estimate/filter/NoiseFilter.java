@@ -40,6 +40,9 @@ final class NoiseFilter {
     /** Under this many standard deviations a key is too small to show a misfit. It stays direct, so that sums of such keys are right. */
     private static final double LEAST_FITTED = 7;
 
+    /** A key's counted events in one piece, and the refused ones that are added to them. */
+    private record Recent(Belief counted, double added) {}
+
     private final double[] counted;
     private final double[] ratios;
     private final double[] noises;
@@ -112,10 +115,11 @@ final class NoiseFilter {
         }
         double steady = share * groupsEvents;
         double misfit = misfit(events, share);
-        // The last span's noise would make the direct estimate jump at its anchor, so it is let in over the next span.
         int last = spans - 1;
         if (last > 0) {
-            direct -= heldBack * ((1 + ratios[last]) * events[last] - recent(events, last, share, misfit).mean());
+            // What is added to the last span's events is let in over the next span, so that it does not jump at the anchor.
+            double asPresent = recent(events, last, share, misfit).added();
+            direct -= heldBack * (ratios[last] * events[last] - asPresent);
         }
         double unsteadiness = square(DRIFT * steady) + misfitGain * misfit;
         double gapNoise = directVariance - steadyVariance;
@@ -126,7 +130,8 @@ final class NoiseFilter {
         if (spans == events.length) {
             return new Belief(value, variance);
         }
-        Belief present = recent(events, spans, share, misfit);
+        Recent recent = recent(events, spans, share, misfit);
+        Belief present = new Belief(recent.counted.mean() + recent.added, square(1 + ratios[spans]) * recent.counted.variance());
         // The pace was read from the same noisy values as the total, so the two errors go together.
         double carried = Math.min((1 + ratios[spans]) * counted[spans] * Math.sqrt(shareVariance), present.stddev());
         return new Belief(value + present.mean(), variance + present.variance() + 2 * carried * Math.sqrt(variance));
@@ -144,17 +149,16 @@ final class NoiseFilter {
     }
 
     /**
-     * The raw events of the present piece, or of the last span. Its ratio is often well above the day's. So that the difference does
-     * not magnify each minute's noise, it is applied to the events that were expected, unless there are clearly more or fewer.
+     * The present piece, or the last span as if it still ran. The latest ratio is often well above the day's. So that the difference
+     * does not magnify each minute's noise, it is applied to the events that were expected, unless there are clearly more or fewer.
      */
-    private Belief recent(double[] events, int piece, double share, double misfit) {
+    private Recent recent(double[] events, int piece, double share, double misfit) {
         Belief expected = expected(events, piece, share, misfit);
         Belief best = expected.given(new Belief(events[piece], noises[piece]), SURPRISE);
+        double usual = NEXT_SPREAD * Math.min(Math.abs(expected.mean()), Math.abs(events[piece]));
         Belief calm = new Belief(expected.mean(), 0)
-                .given(new Belief(events[piece], noises[piece] + square(NEXT_SPREAD * events[piece])), CLEAR_SURPRISE);
-        return new Belief(
-                (1 + meanRatio) * best.mean() + (ratios[piece] - meanRatio) * calm.mean(),
-                square(1 + ratios[piece]) * best.variance());
+                .given(new Belief(events[piece], noises[piece] + square(usual)), CLEAR_SURPRISE);
+        return new Recent(best, meanRatio * best.mean() + (ratios[piece] - meanRatio) * calm.mean());
     }
 
     /** A piece's events, at the key's pace in the spans just before it. */

@@ -17,7 +17,7 @@ record Scales(double[] counted, double[] ratios) {
     private static final double MOST_STRETCH = 1.5;
 
     /** No piece is quite empty, so that each can be divided by. */
-    private static final double LEAST_COUNTED = 0.001;
+    static final double LEAST_COUNTED = 0.001;
 
     /**
      * Each piece's own ratio, adjusted so that a key which is played like its group gets the ratio of the whole. Refused events

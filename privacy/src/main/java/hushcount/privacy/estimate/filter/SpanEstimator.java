@@ -127,7 +127,7 @@ final class SpanEstimator implements Estimator {
             double[] noises = new double[pieces.size()];
             Arrays.setAll(noises, i -> keyVariance * noise.varianceOfChange(cuts[i], cuts[i + 1]));
             Scales scales = since == MIDNIGHT ? ofDay(minute) : Scales.of(pieces, Traffic.ratioOf(pieces), doubts.mostRatio()).without(repeats.shareOfBots(minute));
-            profile = new Profile(pieces, scales, noises);
+            profile = new Profile(pieces, scales, noises, doubts.unmeasured(minute, pieces));
             open = doubts.between(since, minute, pieces, profile.scales.meanRatio(pieces.size()));
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)

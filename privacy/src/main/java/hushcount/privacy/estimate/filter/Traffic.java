@@ -13,9 +13,6 @@ import hushcount.privacy.estimate.Belief;
  * @param kept the share of them that was counted
  */
 record Traffic(Belief events, Belief kept) {
-    /** Ratios below this are mostly noise. */
-    static final double SLIGHT_RATIO = 0.01;
-
     /** No ratio of refused to counted events is taken to be higher than 1 over this. */
     private static final double LEAST_KEPT = 0.001;
 
@@ -39,7 +36,7 @@ record Traffic(Belief events, Belief kept) {
 
     /** The ratio to scale by. It fades where the counted events may be none, since a key's count there is then mere noise. */
     double safeRatio() {
-        return ratioOf(kept.mean() + square(kept.variance()) / Math.max(Double.MIN_NORMAL, square(kept.mean()) * kept.mean()));
+        return ratioOf(Math.max(kept.mean(), kept.variance() / Math.max(Double.MIN_NORMAL, kept.mean())));
     }
 
     /** The share that is kept if the ratio is so many times this one's. */

@@ -43,6 +43,9 @@ final class TrafficReader {
     /** How far everyone's kept share is expected to be from what the activity explains. */
     private static final double UNEXPLAINED_SPREAD = 0.08;
 
+    /** Ratios below this are mostly noise, and count as alike. */
+    private static final double SLIGHT_RATIO = 0.01;
+
     /** A measured share's variance depends on the share. It settles in so many rounds. */
     private static final int ROUNDS = 3;
 
@@ -109,8 +112,7 @@ final class TrafficReader {
         Belief events = ended.isEmpty()
                 ? whole(minute).events()
                 : expectedSince(anchor, minute)
-                        .given(eventsOf(sample), PRESENT_SURPRISE)
-                        .within(1, Double.POSITIVE_INFINITY);
+                        .given(eventsOf(sample), PRESENT_SURPRISE).within(Scales.LEAST_COUNTED, Double.POSITIVE_INFINITY);
         Belief usual = loosened(keptSince(anchor, minute), NEAR_SPREAD);
         // A fresh share every minute would make large keys jump, so it is followed only if it clearly differs.
         double kept = keptShare(new Belief(usual.mean(), 0), sample, PRESENT_SURPRISE).mean();
@@ -239,9 +241,8 @@ final class TrafficReader {
         return times(Traffic.ratioOf(part), Traffic.ratioOf(whole));
     }
 
-    /** Ratios near 0 are mostly noise, and count as alike. */
     private static double times(double ratio, double other) {
-        return (ratio + Traffic.SLIGHT_RATIO) / (other + Traffic.SLIGHT_RATIO);
+        return (ratio + SLIGHT_RATIO) / (other + SLIGHT_RATIO);
     }
 
     private static int endBefore(int span) {

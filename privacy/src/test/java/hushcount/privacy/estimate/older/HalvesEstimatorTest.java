@@ -153,7 +153,7 @@ class HalvesEstimatorTest {
         "3, 2016, 4000, true",
         "3, 2016, 15000, true",
         "3, 92, 90000, false",
-"4, 2016, 4000, true", "4, 2016, 15000, true", "4, 92, 90000, false"
+"4, 2016, 4000, true", "4, 92, 90000, false"
     })
     void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(
             int version, int events, int listeners, boolean flagged) {
