@@ -118,8 +118,9 @@ final class NoiseFilter {
         int last = spans - 1;
         if (last > 0) {
             // What is added to the last span's events is let in over the next span, so that it does not jump at the anchor.
-            double asPresent = recent(events, last, share, misfit).added();
-            direct -= heldBack * (ratios[last] * events[last] - asPresent);
+            Recent asPresent = recent(events, last, share, misfit);
+            direct -= heldBack * (ratios[last] * events[last] - asPresent.added);
+            steady -= heldBack * meanRatio * (events[last] - asPresent.counted.mean());
         }
         double unsteadiness = square(DRIFT * steady) + misfitGain * misfit;
         double gapNoise = directVariance - steadyVariance;

@@ -43,7 +43,7 @@ final class Profile {
         for (int i = 0; i < ratios.length; i++) {
             double within = WAY_TO_NEIGHBOUR * Math.max(stepTo(pieces, i, i - 1), stepTo(pieces, i, i + 1));
             down[i] = Math.min(ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
-            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]), hypot(within, unmeasured[i]));
+            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]) + unmeasured[i], within);
         }
     }
 
