@@ -49,7 +49,7 @@ record Doubts(
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
         double ownRepeats = repeats.ratioOfKey(before, now);
-        double mostUp = Math.max(usualUp, (ceiling - 1) * (1 + ratio)) + ceiling * ownRepeats;
+        double mostUp = Math.max(usualUp, (ceiling - 1) * (1 + ratio) + timing.up()) + ceiling * ownRepeats;
 
         double added = raw.mean() - direct.mean();
         double clearlyAdded = new Belief(0, 0)

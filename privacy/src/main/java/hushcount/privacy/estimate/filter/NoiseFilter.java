@@ -23,6 +23,9 @@ final class NoiseFilter {
     /** How far the steady estimate of a key that fits well is expected to be off, relative to its size. */
     private static final double DRIFT = 0.03;
 
+    /** And how far such a key may lean to some hours unseen, which matters the more, the more their ratios differ. */
+    private static final double LEAN = 0.15;
+
     /** How far a key's share of its group in the latest spans is expected to be from that of the day. */
     private static final double PACE_SPREAD = 0.2;
 
@@ -58,6 +61,9 @@ final class NoiseFilter {
 
     /** The variance that a misfit of 1 in every span adds to the difference of the two estimates. */
     private final double misfitGain;
+
+    /** The same for a lean of 1 towards the spans of higher ratios, in a key that is all of its group. */
+    private final double leanGain;
 
     private final double meanRatio;
 
@@ -95,10 +101,13 @@ final class NoiseFilter {
         directVariance = keyVariance * noise.variance(cuts, weights);
         steadyVariance = Math.min(directVariance, square(groupsEvents) * shareVariance);
         double gain = 0;
+        double unevenness = 0;
         for (int i = 0; i < spans; i++) {
             gain += square(weights[i] - groupsEvents * fitWeights[i]);
+            unevenness += counted[i] * square(ratios[i] - meanRatio);
         }
         misfitGain = gain;
+        leanGain = unevenness * shape[spans - 1];
         for (int piece = spans; piece >= Math.max(1, spans - 1); piece--) {
             latestNoises[spans - piece] = keyVariance * noise.varianceOfChange(cuts[Math.max(0, piece - LATEST_SPANS)], cuts[piece]);
         }
@@ -122,7 +131,7 @@ final class NoiseFilter {
             direct -= heldBack * (ratios[last] * events[last] - asPresent.added);
             steady -= heldBack * meanRatio * (events[last] - asPresent.counted.mean());
         }
-        double unsteadiness = square(DRIFT * steady) + misfitGain * misfit;
+        double unsteadiness = square(DRIFT * steady) + square(LEAN * share) * leanGain + misfitGain * misfit;
         double gapNoise = directVariance - steadyVariance;
         Belief gap = new Belief(0, unsteadiness).given(new Belief(direct - steady, gapNoise), SURPRISE);
         double fitted = 1 - 1 / (1 + square(square(steady / LEAST_FITTED) / directVariance));

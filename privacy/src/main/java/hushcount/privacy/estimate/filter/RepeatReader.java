@@ -61,9 +61,12 @@ final class RepeatReader {
         if (everyone != null) {
             return everyone.shareOfBots(anchor);
         }
-        return demand.isKnown(anchor)
-                ? Math.min(MOST_LEFT_OUT, Math.min(tallies.through(anchor).shareOfFew(), unexplained(MIDNIGHT, anchor)))
-                : 0;
+        if (!demand.isKnown(anchor)) {
+            return 0;
+        }
+        // The activity explains too little, so as many again as it does are granted to the points.
+        double surelyRepeats = 2 * unexplained(MIDNIGHT, anchor) - 1;
+        return Math.clamp(Math.min(tallies.through(anchor).shareOfFew(), surelyRepeats), 0, MOST_LEFT_OUT);
     }
 
     /** For a period that has this ratio of refused to counted events. */

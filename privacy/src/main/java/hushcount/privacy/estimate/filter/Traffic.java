@@ -41,8 +41,8 @@ record Traffic(Belief events, Belief kept) {
 
     /** The share that is kept if the ratio is so many times this one's. */
     Belief keptAt(double timesTheRatio) {
-        double share = 1 / (1 + timesTheRatio * ratio());
-        return new Belief(share, kept.variance() * square(timesTheRatio * square(share * (1 + ratio()))));
+        double all = kept.mean() + timesTheRatio * (1 - kept.mean());
+        return new Belief(kept.mean() / all, kept.variance() * square(timesTheRatio / square(all)));
     }
 
     /** Of some minutes together. */

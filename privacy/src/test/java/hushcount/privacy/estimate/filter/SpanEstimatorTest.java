@@ -89,7 +89,7 @@ class SpanEstimatorTest {
     void refusalsInMinutesThatCountedNothingAreSpreadOverAllKeys() {
         Estimator flooded = everyone(CALIBRATION, tallies(at -> 1e6 * Math.min(at, 640), at -> at > 640 ? 1.6e8 : 0));
         for (int minute : new int[] {MINUTE, 671, 690, 900}) {
-            assertThat(total(flooded, minute, played(0, 640)).value()).as("at %d", minute).isCloseTo(800_000, withinPercentage(5));
+            assertThat(total(flooded, minute, played(0, 640)).value()).as("at %d", minute).isCloseTo(800_000, withinPercentage(3));
         }
     }
 
