@@ -35,9 +35,10 @@ record Doubts(
      * A key's estimate with its interval. Biases have the value's sign, so that they cancel in a sum of keys that are mere noise.
      *
      * @param direct what the value would be if no noise had been taken out. A sum shows where that was wrong for all its keys.
+     * @param latestDoubt as {@link Profile#latestDoubt}
      * @param before the key's count at the period's start
      */
-    Estimate around(Belief raw, Belief direct, Profile.Timing timing, long before, long now) {
+    Estimate around(Belief raw, Belief direct, Profile.Timing timing, double latestDoubt, long before, long now) {
         double ratio = timing.ratio();
         double kept = 1 / (1 + ratio);
         double counted = kept * raw.mean();
@@ -58,7 +59,7 @@ record Doubts(
         long value = Math.round(raw.mean());
         double chance = repeats.run() * ratio * Math.abs(raw.mean());
         double variance = raw.variance() + chance;
-        var upperEnd = new Estimate.UpperEnd(square(ceiling) * raw.variance() + chance, counted * mostUp);
+        var upperEnd = new Estimate.UpperEnd(square(Math.max(ceiling, latestDoubt)) * raw.variance() + chance, counted * mostUp);
         return new Estimate(
                 value,
                 variance,

@@ -141,7 +141,10 @@ final class NoiseFilter {
             return new Belief(value, variance);
         }
         Recent recent = recent(events, spans, share, misfit);
-        Belief present = new Belief(recent.counted.mean() + recent.added, square(1 + ratios[spans]) * recent.counted.variance());
+        // A key with no past to speak of may be new, and then a rise that looks like noise is real.
+        double rise = square(Math.max(0, events[spans] - recent.counted.mean()));
+        double ifNew = (1 - fitted) * rise * noises[spans] / (rise + noises[spans]);
+        Belief present = new Belief(recent.counted.mean() + recent.added, square(1 + ratios[spans]) * (recent.counted.variance() + ifNew));
         // The pace was read from the same noisy values as the total, so the two errors go together.
         double carried = Math.min((1 + ratios[spans]) * counted[spans] * Math.sqrt(shareVariance), present.stddev());
         return new Belief(value + present.mean(), variance + present.variance() + 2 * carried * Math.sqrt(variance));

@@ -83,6 +83,12 @@ final class Profile {
                 Math.max(higher * Math.abs(perEvent) / more, leanUp * perEvent));
     }
 
+    /** How many times the last piece's scale may be too low. A key's noise in that piece may stand for so many more events. */
+    double latestDoubt() {
+        int last = ratios.length - 1;
+        return 1 + up[last] / (1 + ratios[last]);
+    }
+
     /** How much higher than their mean ratio that of the first so many pieces may be, for a key that rose at their end. */
     double riseWithin(int pieces) {
         return Math.max(0, ratios[pieces - 1] + up[pieces - 1] - scales.meanRatio(pieces));

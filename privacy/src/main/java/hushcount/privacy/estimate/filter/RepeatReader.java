@@ -64,8 +64,8 @@ final class RepeatReader {
         if (!demand.isKnown(anchor)) {
             return 0;
         }
-        // The activity explains too little, so as many again as it does are granted to the points.
-        double surelyRepeats = 2 * unexplained(MIDNIGHT, anchor) - 1;
+        // The activity explains too little, so half as many again as it does are granted to the points.
+        double surelyRepeats = 1 - 1.5 * (1 - unexplained(MIDNIGHT, anchor));
         return Math.clamp(Math.min(tallies.through(anchor).shareOfFew(), surelyRepeats), 0, MOST_LEFT_OUT);
     }
 

@@ -160,7 +160,7 @@ final class SpanEstimator implements Estimator {
                 timing = new Profile.Timing(
                         timing.ratio(), timing.down(), timing.up() + part * profile.riseWithin(hidden + 1));
             }
-            return open.around(raw, unfiltered, timing, before, now);
+            return open.around(raw, unfiltered, timing, profile.latestDoubt(), before, now);
         }
 
         /** A key is taken to have been played like its group until its first value that is shown. */
