@@ -26,6 +26,11 @@ final class Demand {
         return ratios.computeIfAbsent(minute, _ -> isKnown(minute) ? activity.ratioForPoints(minute) : 0);
     }
 
+    /** Whether many listeners have asked for several times their points. */
+    boolean isHeavy(int minute) {
+        return activity.isCommon(minute);
+    }
+
     OptionalDouble listeners(int minute) {
         return activity.listeners(minute);
     }

@@ -19,6 +19,9 @@ final class DoubtReader {
     /** An audience whose counted events may be mere noise is allowed this many times its estimates, which withholds them. */
     private static final double HIGHEST_CEILING = 40;
 
+    /** An audience of heavy listeners has estimates only once they cannot be this many times too low. */
+    private static final double HIGHEST_HEAVY_CEILING = 2;
+
     /** A group that is too small to measure may lose so much that its estimates are this many times too low. */
     private static final double HEAVIEST_GROUP = 2.5;
 
@@ -37,6 +40,7 @@ final class DoubtReader {
     private final boolean paced;
     private final TallyReader tallies;
     private final TrafficReader traffic;
+    private final Demand demand;
     private final RepeatReader repeats;
     private final @Nullable DoubtReader everyone;
 
@@ -44,11 +48,12 @@ final class DoubtReader {
             boolean paced,
             TallyReader tallies,
             TrafficReader traffic,
-            RepeatReader repeats,
+            Demand demand, RepeatReader repeats,
             @Nullable DoubtReader everyone) {
         this.paced = paced;
         this.tallies = tallies;
         this.traffic = traffic;
+        this.demand = demand;
         this.repeats = repeats;
         this.everyone = everyone;
     }
@@ -91,7 +96,7 @@ final class DoubtReader {
                 highest,
                 ceiling,
                 repeats.between(since, minute, ratio),
-                overflow >= MOST_OVERFLOW || isFrozen(pieces, day));
+                overflow >= MOST_OVERFLOW || isFrozen(pieces, day) || (everyone == null ? this : everyone).isUnconfirmed(minute));
     }
 
     /**
@@ -136,6 +141,11 @@ final class DoubtReader {
                 ? HIGHEST_CEILING
                 : Math.max(HEAVIEST_GROUP * Math.max(1, (1 + day.lowestRatio(1)) / used), everyone.ceiling(minute));
         return Math.min((1 + highest) / used, most);
+    }
+
+    /** Where listening is known to be heavy, much may hide in the sparse tiers, so the tallies must leave less open. */
+    private boolean isUnconfirmed(int minute) {
+        return demand.isHeavy(minute) && ceiling(minute) > HIGHEST_HEAVY_CEILING;
     }
 
     /** Pacing thins evenly, so under it a small share is sound as long as it keeps up with the whole day's. */

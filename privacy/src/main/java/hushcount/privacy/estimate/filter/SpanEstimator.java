@@ -68,7 +68,7 @@ final class SpanEstimator implements Estimator {
         // Preferred keys and the others have tallies apart, while the activity is of both.
         traffic = new TrafficReader(tallies, anchor -> calibration.preferredKeys() == null ? demand.ratioForPoints(anchor) : 0, everyone == null ? null : everyone.traffic);
         repeats = new RepeatReader(calibration.parameters().capsOf(keyIndex), tallies, traffic, demand, everyone == null ? null : everyone.repeats);
-        doubts = new DoubtReader(calibration.parameters().caps().selfSet(), tallies, traffic, repeats, everyone == null ? null : everyone.doubts);
+        doubts = new DoubtReader(calibration.parameters().caps().selfSet(), tallies, traffic, demand, repeats, everyone == null ? null : everyone.doubts);
     }
 
     @Override
