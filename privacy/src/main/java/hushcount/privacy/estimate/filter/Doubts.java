@@ -59,7 +59,10 @@ record Doubts(
         long value = Math.round(raw.mean());
         double chance = repeats.run() * ratio * Math.abs(raw.mean());
         double variance = raw.variance() + chance;
-        var upperEnd = new Estimate.UpperEnd(square(Math.max(ceiling, latestDoubt)) * raw.variance() + chance, counted * mostUp);
+        // Keys that show no sign of having been played must not widen a sum.
+        double sign = square(Math.max(0, direct.mean()));
+        double played = sign == 0 ? 0 : sign / (sign + direct.variance());
+        var upperEnd = new Estimate.UpperEnd(Math.max(square(ceiling), 1 + played * (square(latestDoubt) - 1)) * raw.variance() + chance, counted * mostUp);
         return new Estimate(
                 value,
                 variance,

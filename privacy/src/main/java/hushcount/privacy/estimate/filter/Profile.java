@@ -16,9 +16,6 @@ final class Profile {
     /** A key must be this many standard deviations for its own mean ratio to be more than noise. */
     private static final double LEAST_TIMED = 5;
 
-    /** More than this would withhold every key that is lost in its noise, and with those any sum that has many. */
-    private static final double MOST_LATEST_DOUBT = 2.5;
-
     final Scales scales;
 
     /** The variance of a key's noise, by piece. */
@@ -89,7 +86,7 @@ final class Profile {
     /** How many times the last piece's scale may be too low. A key's noise in that piece may stand for so many more events. */
     double latestDoubt() {
         int last = ratios.length - 1;
-        return Math.min(MOST_LATEST_DOUBT, 1 + up[last] / (1 + ratios[last]));
+        return 1 + up[last] / (1 + ratios[last]);
     }
 
     /** How much higher than their mean ratio that of the first so many pieces may be, for a key that rose at their end. */
