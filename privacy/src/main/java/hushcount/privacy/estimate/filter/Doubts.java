@@ -59,9 +59,9 @@ record Doubts(
         long value = Math.round(raw.mean());
         double chance = repeats.run() * ratio * Math.abs(raw.mean());
         double variance = raw.variance() + chance;
-        // Keys that show no sign of having been played must not widen a sum.
+        // Keys that show no sign of having been played must not widen a sum, unless the whole day is in doubt.
         double sign = square(Math.max(0, direct.mean()));
-        double played = sign == 0 ? 0 : sign / (sign + direct.variance());
+        double played = Math.clamp(2 * (ceiling - 1), sign == 0 ? 0 : sign / (sign + direct.variance()), 1);
         var upperEnd = new Estimate.UpperEnd(Math.max(square(ceiling), 1 + played * (square(latestDoubt) - 1)) * raw.variance() + chance, counted * mostUp);
         return new Estimate(
                 value,
