@@ -21,6 +21,9 @@ public final class Admission {
 
         /** The listener has reached a level of {@link Activity}. */
         void reach(int level);
+
+        /** The event is sampled for the {@link Delays}, whether it is delayed or not. */
+        void sampleDelay();
     }
 
     /** The listener's state for the day under each {@link CapRule}, the main key's first. */
@@ -34,6 +37,7 @@ public final class Admission {
 
     private final boolean paces;
     private final boolean estimates;
+    private final boolean measuresDelays;
     private final CapRule[] rules;
     /** It differs from the main key's rule only in what fits and what is kept. */
     private final CapRule forPreferred;
@@ -44,6 +48,7 @@ public final class Admission {
         Parameters parameters = calibration.parameters();
         paces = parameters.caps().selfSet();
         estimates = parameters.estimation().enabled();
+        measuresDelays = parameters.versions().measuresDelays();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
@@ -86,23 +91,25 @@ public final class Admission {
         if (paces) {
             ask(minute, 1 / mainRule().chance(capStates[0], minute), sink);
         }
+        long uncharged = capStates[0];
         int countedKeys = charge(0, minute);
+        if (samplesDelay(uncharged, capStates[0], listenerHash)) {
+            sink.sampleDelay();
+        }
         for (int rollup = 1; rollup < rules.length; rollup++) {
             Fit fit = rules[rollup].pacedFit(capStates[rollup], keyStates, minute, fingerprint);
             capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute, 1);
             countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
         }
         if (tallyRules.length > 0) {
-            tally(0, tierOfCounted(0, capStates[0], fingerprint, listenerHash), sink);
+            tallyCounted(0, fingerprint, listenerHash, sink);
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
-            boolean counted = (countedKeys >>> rollup & 1) != 0;
-            tally(
-                    rollup,
-                    counted
-                            ? tierOfCounted(rollup, capStates[rollup], fingerprint, listenerHash)
-                            : tierOfCapped(rollup, fingerprint),
-                    sink);
+            if ((countedKeys >>> rollup & 1) != 0) {
+                tallyCounted(rollup, fingerprint, listenerHash, sink);
+            } else {
+                tally(rollup, tierOfCapped(rollup, fingerprint), sink);
+            }
         }
         return countedKeys;
     }
@@ -119,6 +126,7 @@ public final class Admission {
             return 0;
         }
         boolean reserved = rules[0].activityLevels(charged) != rules[0].activityLevels(capState)
+                || samplesDelay(capState, charged, listenerHash)
                 || (tallyRules.length > 0 && tierOfCounted(0, charged, fingerprint, listenerHash) != TallyRule.NO_TIER);
         return reserved ? 0 : charged;
     }
@@ -159,6 +167,21 @@ public final class Admission {
     private int charge(int index, int minute) {
         capStates[index] = rules[index].charge(capStates[index], keyStates, minute);
         return rules[index].advanceKeys(keyStates, minute);
+    }
+
+    private boolean samplesDelay(long uncharged, long charged, long listenerHash) {
+        return measuresDelays && DelaySample.takes(CapRule.spent(uncharged), CapRule.spent(charged), listenerHash);
+    }
+
+    /** For an event that has been charged. */
+    private void tallyCounted(int index, long fingerprint, long listenerHash, Sink sink) {
+        int tier = tierOfCounted(index, capStates[index], fingerprint, listenerHash);
+        tally(index, tier, sink);
+        if (tier != TallyRule.NO_TIER
+                && rules[index].isFilled(keyStates)
+                && tallyRules[index].samplesFilling(CapRule.spent(capStates[index]), listenerHash)) {
+            tally(index, TallyRule.FILLING_TIER, sink);
+        }
     }
 
     private int tierOfCounted(int index, long state, long fingerprint, long listenerHash) {

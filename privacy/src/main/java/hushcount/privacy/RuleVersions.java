@@ -56,6 +56,16 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 4;
     }
 
+    /** The first three estimators keep no {@link Delays}, so their days' periods have no mark for them. */
+    public boolean measuresDelays() {
+        return estimator >= 4;
+    }
+
+    /** Under the first three estimators, a known key that noise alone may have listed is not marked, and is ranked. */
+    boolean marksUnconfirmedKeys() {
+        return estimator >= 4;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

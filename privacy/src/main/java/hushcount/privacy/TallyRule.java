@@ -13,6 +13,8 @@ import java.util.stream.LongStream;
  * which gives an unbiased total for a listener of any activity, while the sum of the tiers' squared capacities stays
  * within that of {@link Tallies#NORM}.
  *
+ * <p>{@link #FILLING_TIER} stands apart: its events are in tier 0 too.
+ *
  * <p>Version 1 of the estimator has one tier of capped events, and its two tiers share a stride and one capacity.
  */
 public final class TallyRule {
@@ -37,6 +39,7 @@ public final class TallyRule {
     private static final long PHASE_MASK = (1L << 48) - 1;
 
     private final boolean tiered;
+    private final boolean talliesFilling;
     private final long[] strides;
     /** By tier: the most that one listener adds; in version 1, what one adds who spends all points and goes on. */
     private final double[] capacities;
@@ -50,6 +53,7 @@ public final class TallyRule {
 
     public TallyRule(Parameters parameters, int keyIndex) {
         tiered = parameters.versions().talliesHaveTiers();
+        talliesFilling = parameters.versions().talliesFilling();
         int points = parameters.capsOf(keyIndex).points();
         long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
         if (tiered) {
@@ -112,8 +116,8 @@ public final class TallyRule {
     }
 
     /** Whether a counted event that was sampled lies on one of the marks of {@link #FILLING_TIER}, which are every third. */
-    boolean isOnFillingMark(long spentUnits, long listenerHash) {
-        return (spentUnits + (listenerHash & PHASE_MASK)) / markUnits % FILLING_SPARSENESS == 0;
+    boolean samplesFilling(long spentUnits, long listenerHash) {
+        return talliesFilling && (spentUnits + (listenerHash & PHASE_MASK)) / markUnits % FILLING_SPARSENESS == 0;
     }
 
     /** The remainder by the marks' distance, without the division that would take as long as all the caps. */

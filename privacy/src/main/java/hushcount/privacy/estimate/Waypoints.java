@@ -38,6 +38,11 @@ public final class Waypoints {
         return shown[index];
     }
 
+    /** Null if none is shown. */
+    public @Nullable Long latest() {
+        return shown.length == 0 ? null : shown[shown.length - 1];
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof Waypoints waypoints && Arrays.equals(shown, waypoints.shown);

@@ -1,4 +1,6 @@
 package hushcount.server.read.figure;
+import java.util.Set;
+import java.util.HashSet;
 import hushcount.privacy.estimate.filter.Estimators;
 
 import hushcount.formats.Minutes;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * figures can be had once the look-up has finished. Keys are given by their positions.
  */
 public final class DayFigures {
+    /** Late in a day, a group's tallies and its estimator take about 30 KB. */
+    private static final int MOST_GROUPS = 500;
+
     private record Group(int keyIndex, List<String> values, boolean preferred) {}
 
     private record Noise(int keyIndex, int since, int minute) {}
@@ -59,6 +64,16 @@ public final class DayFigures {
                 .flatMap(minute -> Estimators.tallyMinutes(parameters.versions(), minute - midnight))
                 .map(minute -> midnight + minute);
         tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
+    }
+
+    /** The position after the longest run of keys, from a position on, whose groups' estimators can be held at once. */
+    public static int endOfRun(Release release, List<byte[]> keys, int from) {
+        Set<List<String>> groups = new HashSet<>();
+        int to = keys.size() - from <= MOST_GROUPS ? keys.size() : from;
+        while (to < keys.size() && groups.size() < MOST_GROUPS) {
+            groups.add(Tallies.groupOf(release.parameters(), keys.get(to++)));
+        }
+        return to;
     }
 
     private Estimator estimatorOf(Group group) {
