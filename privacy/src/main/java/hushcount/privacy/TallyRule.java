@@ -142,7 +142,8 @@ public final class TallyRule {
     /** The most events of one listener and day that are sampled, and so the most keys of groups that they touch. */
     static int mostSampled(RuleVersions versions) {
         return versions.talliesHaveTiers()
-                ? MOST_COUNTED + (versions.talliesFilling() ? MOST_FILLING : 0)
+                ? MOST_COUNTED
+                        + (versions.talliesFilling() ? MOST_FILLING : 0)
                         + CAPPED_CAPACITIES.stream().mapToInt(each -> each).sum()
                 : Tallies.NORM;
     }

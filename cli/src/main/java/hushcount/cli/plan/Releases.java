@@ -1,5 +1,4 @@
 package hushcount.cli.plan;
-import hushcount.privacy.estimate.filter.Estimators;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -12,6 +11,7 @@ import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.HashMap;
 import java.util.List;
@@ -168,7 +168,9 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        return Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> at < readableFrom ? null : counts[at]);
+        return Waypoints.of(
+                Estimators.waypointMinutes(calibration.versions(), minute),
+                at -> at < readableFrom ? null : counts[at]);
     }
 
     private Estimator estimatorFor(int groupOfKey) {

@@ -22,7 +22,11 @@ public final class Waypoints {
     public static Waypoints of(int[] minutes, IntFunction<@Nullable Long> published) {
         long[] values = new long[minutes.length];
         int first = minutes.length;
-        while (first > 0 && published.apply(minutes[first - 1]) instanceof Long value) {
+        while (first > 0) {
+            Long value = published.apply(minutes[first - 1]);
+            if (value == null) {
+                break;
+            }
             values[--first] = value;
         }
         return new Waypoints(first == 0 ? values : Arrays.copyOfRange(values, first, values.length));

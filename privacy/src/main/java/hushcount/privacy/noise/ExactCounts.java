@@ -1,4 +1,5 @@
 package hushcount.privacy.noise;
+
 import java.util.Arrays;
 
 /**

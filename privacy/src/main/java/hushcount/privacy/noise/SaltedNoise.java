@@ -1,5 +1,4 @@
 package hushcount.privacy.noise;
-import java.util.stream.IntStream;
 
 import hushcount.privacy.Tree;
 import java.math.BigDecimal;
@@ -7,6 +6,7 @@ import java.math.MathContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * The tree's noise, drawn from left to right, so that a new salt changes no earlier minute and makes all later ones

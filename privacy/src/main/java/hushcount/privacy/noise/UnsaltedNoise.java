@@ -1,8 +1,8 @@
 package hushcount.privacy.noise;
-import java.util.stream.IntStream;
 
 import hushcount.privacy.Tree;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The noise of days that stored formats 1 and 2 planned: each node's Gaussian follows from the day's secret alone. */
 final class UnsaltedNoise implements TreeNoise {

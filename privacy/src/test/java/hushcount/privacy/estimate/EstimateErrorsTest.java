@@ -308,7 +308,14 @@ class EstimateErrorsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"220, 13, 21, true", "600, 13, 21, false", "220, 13, 18, true", "220, 15, 20, true", "220, 15, 17, true", "220, 0, 2, true"})
+    @CsvSource({
+        "220, 13, 21, true",
+        "600, 13, 21, false",
+        "220, 13, 18, true",
+        "220, 15, 20, true",
+        "220, 15, 17, true",
+        "220, 0, 2, true"
+    })
     void soTheyDoWhereListenersPlayOnlyForSomeHours(int events, int from, int until, boolean mostlyShown) {
         List<SimulatedDay> days =
                 days(draw -> SimulatedDay.playedBetween(60 * from, 60 * until, CALIBRATION, events, 1e6, draw));
@@ -465,13 +472,15 @@ class EstimateErrorsTest {
     /** As many are refused as where everyone repeats a favourite, but by one listener in 27, and none of the other keys' events. */
     @Test
     void theyAreNotWhereAFewLoopAsMuchWithinTheFirstTier() {
-        assertCloseOrFlagged(new SimulatedDay(CALIBRATION, 12, 2e6, 4000, FIRST_DRAW, 200, 370).playedOnly(0, 24, 0.01, LAST));
+        assertCloseOrFlagged(
+                new SimulatedDay(CALIBRATION, 12, 2e6, 4000, FIRST_DRAW, 200, 370).playedOnly(0, 24, 0.01, LAST));
     }
 
     @ParameterizedTest
     @CsvSource({"92, 210, 1e7", "400, 1000, 1e7", "2016, 4000, 2e6"})
     void whereTheCapsFitALargeKeyOfOneHourEndsWithinATenth(int events, int points, double listeners) {
-        Calibration fitted = Calibration.of(Parameters.DEFAULT.withCaps(new Caps(points, 5, 0, Repeats.SPACED, Caps.DEFAULT.selfSetting())));
+        Calibration fitted = Calibration.of(
+                Parameters.DEFAULT.withCaps(new Caps(points, 5, 0, Repeats.SPACED, Caps.DEFAULT.selfSetting())));
         List<Reading> keys = read(
                 days(draw -> new SimulatedDay(fitted, events, listeners, SAMPLE, draw, 0, 0)),
                 day -> IntStream.range(0, 24).mapToObj(hour -> day.playedOnly(hour, hour + 1, 0.003, LAST)));

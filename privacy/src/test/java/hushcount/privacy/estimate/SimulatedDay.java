@@ -1,5 +1,4 @@
 package hushcount.privacy.estimate;
-import hushcount.privacy.estimate.filter.Estimators;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -10,6 +9,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.List;
@@ -150,7 +150,9 @@ public final class SimulatedDay {
     private Estimator everyones(List<SimulatedDay> audiences) {
         long[][] activity = published(Activity.keys(), audiences, added -> added.activity);
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
-        return Estimators.ofEveryone(calibration, 0,
+        return Estimators.ofEveryone(
+                calibration,
+                0,
                 0,
                 tallies(List.of(), audiences),
                 (position, minute) -> activity[levels.get(position)][minute]);
@@ -223,15 +225,13 @@ public final class SimulatedDay {
         }
 
         Reading at(int minute) {
-            return new Reading(
-                    raws[minute], estimator.total(minute, waypoints(minute, values), values[minute]));
+            return new Reading(raws[minute], estimator.total(minute, waypoints(minute, values), values[minute]));
         }
 
         Reading between(int since, int minute) {
             return new Reading(
                     raws[minute] - raws[since],
-                    estimator.change(
-                            since, minute, values[since], waypoints(minute, values), values[minute]));
+                    estimator.change(since, minute, values[since], waypoints(minute, values), values[minute]));
         }
     }
 

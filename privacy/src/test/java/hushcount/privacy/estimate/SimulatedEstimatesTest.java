@@ -39,7 +39,8 @@ class SimulatedEstimatesTest {
         SimulatedDay day = new SimulatedDay(fixed, eventsPerListener, 1e7);
         assertThat(day.total(MINUTES - 1).value()).isCloseTo(day.raw(MINUTES - 1), withinPercentage(3));
         assertThat(day.total(MINUTES - 1).saturated()).isEqualTo(frozen);
-        SimulatedDay second = new SimulatedDay(Calibration.of(fixed.parameters().withVersions(new RuleVersions(2, 2))), eventsPerListener, 1e7);
+        SimulatedDay second = new SimulatedDay(
+                Calibration.of(fixed.parameters().withVersions(new RuleVersions(2, 2))), eventsPerListener, 1e7);
         for (SimulatedDay each : frozen ? List.of(second) : List.of(second, day)) {
             for (int since : new int[] {59, 719, 1379}) {
                 assertThat(each.change(since, since + 60).value())
@@ -62,8 +63,7 @@ class SimulatedEstimatesTest {
     @ParameterizedTest
     @CsvSource({"300, true", "1000, true", "300, false", "1000, false", "2000, false"})
     void theUpperEndAllowsForHeavyListeningThatASmallAudienceCannotRuleOut(int listeners, boolean paced) {
-        SimulatedDay day =
-                new SimulatedDay(paced ? selfSet : fixed, 2016, listeners);
+        SimulatedDay day = new SimulatedDay(paced ? selfSet : fixed, 2016, listeners);
         assertThat(IntStream.range(180, MINUTES))
                 .allMatch(minute ->
                         day.total(minute).saturated() || day.total(minute).high() >= day.raw(minute));
@@ -80,7 +80,8 @@ class SimulatedEstimatesTest {
         "3240, 1e7, 2"
     })
     void theIntervalHoldsAKeyThatIsPlayedOnlyInSomeHours(int events, double listeners, double epsilon) {
-        SimulatedDay day = new SimulatedDay(Calibration.of(selfSet.parameters().withEpsilon(epsilon)), events, listeners);
+        SimulatedDay day =
+                new SimulatedDay(Calibration.of(selfSet.parameters().withEpsilon(epsilon)), events, listeners);
         int[][] hoursAndMinute = {{18, 24, 1200}, {18, 24, 1439}, {22, 24, 1439}, {0, 3, 1439}, {0, 12, 1439}};
         for (int[] when : hoursAndMinute) {
             SimulatedDay.Reading key = day.playedOnly(when[0], when[1], 0.01, when[2]);
@@ -103,8 +104,7 @@ class SimulatedEstimatesTest {
     @ParameterizedTest
     @ValueSource(ints = {92, 200, 3240})
     void aKeyOfTheLaterHalfIsScaledUpByThatHalfsRatio(int events) {
-        SimulatedDay.Reading key =
-                new SimulatedDay(selfSet, events, 1e7).playedOnly(12, 24, 0.01, MINUTES - 1);
+        SimulatedDay.Reading key = new SimulatedDay(selfSet, events, 1e7).playedOnly(12, 24, 0.01, MINUTES - 1);
         assertThat(key.estimate().value()).isCloseTo(key.raw(), withinPercentage(8));
     }
 

@@ -1,8 +1,8 @@
 package hushcount.server.read;
-import hushcount.privacy.estimate.Waypoints;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
@@ -351,7 +351,8 @@ public final class Listings {
         return readings;
     }
 
-    private static List<Reading> readings(SteadyLookUp lookUp, Release release, @Nullable Period period, List<Row> rows) {
+    private static List<Reading> readings(
+            SteadyLookUp lookUp, Release release, @Nullable Period period, List<Row> rows) {
         Span span = period == null ? new Span(null, release) : period.spans().getFirst();
         List<byte[]> keys = rows.stream().map(Row::key).toList();
         DayFigures figures = new DayFigures(lookUp, release, keys, span.minutes());
@@ -372,14 +373,13 @@ public final class Listings {
         return IntStream.range(0, rows.size())
                 .mapToObj(i -> {
                     Row row = rows.get(i);
- Waypoints waypoints = row.waypoints();
+                    Waypoints waypoints = row.waypoints();
                     Figure total = figures.total(i, release.minute(), waypoints, row.count());
                     Figure change = since == null
                             ? total
                             : row.hiddenEarlier()
                                     ? null
-                                    : figures.change(
-                                            i, since, release.minute(), row.earlier(), waypoints, row.count());
+                                    : figures.change(i, since, release.minute(), row.earlier(), waypoints, row.count());
                     return new Reading(
                             row.key(),
                             release.minute(),

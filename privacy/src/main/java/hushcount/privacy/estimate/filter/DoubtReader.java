@@ -48,7 +48,8 @@ final class DoubtReader {
             boolean paced,
             TallyReader tallies,
             TrafficReader traffic,
-            Demand demand, RepeatReader repeats,
+            Demand demand,
+            RepeatReader repeats,
             @Nullable DoubtReader everyone) {
         this.paced = paced;
         this.tallies = tallies;
@@ -76,7 +77,8 @@ final class DoubtReader {
             double down = 0;
             double up = 0;
             for (Traffic piece : pieces) {
-                // The pieces' errors cancel in part, since the whole period's tallies have no more noise than one piece's.
+                // The pieces' errors cancel in part, since the whole period's tallies have no more noise than one
+                // piece's.
                 double weight = piece.events().mean() / events / Math.sqrt(pieces.size()) / (1 + piece.ratio());
                 down += weight * (piece.ratio() - piece.lowestRatio());
                 up += weight * (piece.highestRatio(Interval.Z_95) - piece.ratio());
@@ -96,7 +98,9 @@ final class DoubtReader {
                 highest,
                 ceiling,
                 repeats.between(since, minute, ratio),
-                overflow >= MOST_OVERFLOW || isFrozen(pieces, day) || (everyone == null ? this : everyone).isUnconfirmed(minute));
+                overflow >= MOST_OVERFLOW
+                        || isFrozen(pieces, day)
+                        || (everyone == null ? this : everyone).isUnconfirmed(minute));
     }
 
     /**
@@ -104,7 +108,8 @@ final class DoubtReader {
      * the heaviest listeners', who reach the sparse tiers late. So they are taken to grow with the square of the events before.
      */
     double[] unmeasured(int minute, List<Traffic> pieces) {
-        double ofDay = ((everyone == null ? this : everyone).ceiling(minute) - 1) * (1 + traffic.whole(minute).ratio());
+        double ofDay = ((everyone == null ? this : everyone).ceiling(minute) - 1)
+                * (1 + traffic.whole(minute).ratio());
         double all = Traffic.eventsOf(traffic.spans(minute));
         double before = all - Traffic.eventsOf(pieces);
         double[] byPiece = new double[pieces.size()];

@@ -16,12 +16,7 @@ import hushcount.privacy.estimate.TimingBias;
  * @param ceiling the same if the audience plays as much as is not ruled out, which a small one's tallies hardly do
  * @param unbounded too few events were counted, or followed, to bound any key from above
  */
-record Doubts(
-        double lowest,
-        double highest,
-        double ceiling,
-        RepeatLosses repeats,
-        boolean unbounded) {
+record Doubts(double lowest, double highest, double ceiling, RepeatLosses repeats, boolean unbounded) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 
@@ -62,7 +57,9 @@ record Doubts(
         // Keys that show no sign of having been played must not widen a sum, unless the whole day is in doubt.
         double sign = square(Math.max(0, direct.mean()));
         double played = Math.clamp(2 * (ceiling - 1), sign == 0 ? 0 : sign / (sign + direct.variance()), 1);
-        var upperEnd = new Estimate.UpperEnd(Math.max(square(ceiling), 1 + played * (square(latestDoubt) - 1)) * raw.variance() + chance, counted * mostUp);
+        var upperEnd = new Estimate.UpperEnd(
+                Math.max(square(ceiling), 1 + played * (square(latestDoubt) - 1)) * raw.variance() + chance,
+                counted * mostUp);
         return new Estimate(
                 value,
                 variance,

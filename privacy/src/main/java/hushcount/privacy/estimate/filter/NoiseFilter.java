@@ -1,8 +1,8 @@
 package hushcount.privacy.estimate.filter;
-import hushcount.privacy.Tree;
 
 import static hushcount.privacy.estimate.Belief.square;
 
+import hushcount.privacy.Tree;
 import hushcount.privacy.estimate.Belief;
 import java.util.Arrays;
 
@@ -82,8 +82,8 @@ final class NoiseFilter {
         spans = Anchors.through(minute) == minute ? counted.length : counted.length - 1;
         double[] shape = Arrays.copyOf(counted, spans);
         for (int i = 1; i < spans; i++) {
- shape[i] += shape[i - 1];
-}
+            shape[i] += shape[i - 1];
+        }
         fitWeights = noise.solve(shape);
         double precision = 0;
         for (int i = 0; i < spans; i++) {
@@ -109,7 +109,8 @@ final class NoiseFilter {
         misfitGain = gain;
         leanGain = unevenness * shape[spans - 1];
         for (int piece = spans; piece >= Math.max(1, spans - 1); piece--) {
-            latestNoises[spans - piece] = keyVariance * noise.varianceOfChange(cuts[Math.max(0, piece - LATEST_SPANS)], cuts[piece]);
+            latestNoises[spans - piece] =
+                    keyVariance * noise.varianceOfChange(cuts[Math.max(0, piece - LATEST_SPANS)], cuts[piece]);
         }
         heldBack = 1 - (double) (minute - cuts[spans]) / Tree.ANCHOR_SPAN;
     }
@@ -126,7 +127,8 @@ final class NoiseFilter {
         double misfit = misfit(events, share);
         int last = spans - 1;
         if (last > 0) {
-            // What is added to the last span's events is let in over the next span, so that it does not jump at the anchor.
+            // What is added to the last span's events is let in over the next span, so that it does not jump at the
+            // anchor.
             Recent asPresent = recent(events, last, share, misfit);
             direct -= heldBack * (ratios[last] * events[last] - asPresent.added);
             steady -= heldBack * meanRatio * (events[last] - asPresent.counted.mean());
@@ -144,7 +146,8 @@ final class NoiseFilter {
         // A key with no past to speak of may be new, and then a rise that looks like noise is real.
         double rise = square(Math.max(0, events[spans] - recent.counted.mean()));
         double ifNew = (1 - fitted) * rise * noises[spans] / (rise + noises[spans]);
-        Belief present = new Belief(recent.counted.mean() + recent.added, square(1 + ratios[spans]) * (recent.counted.variance() + ifNew));
+        Belief present = new Belief(
+                recent.counted.mean() + recent.added, square(1 + ratios[spans]) * (recent.counted.variance() + ifNew));
         // The pace was read from the same noisy values as the total, so the two errors go together.
         double carried = Math.min((1 + ratios[spans]) * counted[spans] * Math.sqrt(shareVariance), present.stddev());
         return new Belief(value + present.mean(), variance + present.variance() + 2 * carried * Math.sqrt(variance));
@@ -182,13 +185,15 @@ final class NoiseFilter {
             ofGroup += counted[i];
             ofKey += events[i];
         }
-        Belief latest = new Belief(share * ofGroup, square(PACE_SPREAD * share * ofGroup) + square(LATEST_SPANS) * misfit)
+        Belief latest = new Belief(
+                        share * ofGroup, square(PACE_SPREAD * share * ofGroup) + square(LATEST_SPANS) * misfit)
                 .given(new Belief(ofKey, latestNoises[spans - piece]), SURPRISE);
         double pace = counted[piece] / ofGroup;
         double mean = pace * latest.mean();
         return new Belief(
                 mean,
-                square(NEXT_SPREAD * mean) + square(pace * LATEST_SPANS) * misfit
+                square(NEXT_SPREAD * mean)
+                        + square(pace * LATEST_SPANS) * misfit
                         + square(pace) * latest.variance()
                         + square(counted[piece]) * shareVariance);
     }

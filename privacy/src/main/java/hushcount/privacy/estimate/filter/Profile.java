@@ -2,7 +2,6 @@ package hushcount.privacy.estimate.filter;
 
 import static hushcount.privacy.estimate.Belief.square;
 
-import java.util.Arrays;
 import java.util.List;
 
 /** What each piece of a period is scaled up by in one group, and how wrong that may be for a key that was played just then. */
@@ -42,8 +41,10 @@ final class Profile {
         up = new double[ratios.length];
         for (int i = 0; i < ratios.length; i++) {
             double within = WAY_TO_NEIGHBOUR * Math.max(stepTo(pieces, i, i - 1), stepTo(pieces, i, i + 1));
-            down[i] = Math.min(ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
-            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]) + unmeasured[i], within);
+            down[i] = Math.min(
+                    ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
+            up[i] = hypot(
+                    Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]) + unmeasured[i], within);
         }
     }
 
@@ -99,7 +100,8 @@ final class Profile {
         if (neighbour < 0 || neighbour == ratios.length) {
             return 0;
         }
-        double size = pieces.get(neighbour).events().mean() / pieces.get(piece).events().mean();
+        double size = pieces.get(neighbour).events().mean()
+                / pieces.get(piece).events().mean();
         return Math.min(1, 4 * size) * Math.abs(ratios[neighbour] - ratios[piece]);
     }
 

@@ -15,7 +15,14 @@ import static hushcount.privacy.estimate.Belief.square;
  *     most keys too, so values are shown. The lower end still allows for a key that nobody repeats.
  * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
  */
-record RepeatLosses(double fullCount, double mostRefused, double doubted, double leftOut, double unplaced, boolean common, int run) {
+record RepeatLosses(
+        double fullCount,
+        double mostRefused,
+        double doubted,
+        double leftOut,
+        double unplaced,
+        boolean common,
+        int run) {
     /** A hit is taken to have at least this share of its group's listeners. */
     private static final double LEAST_AUDIENCE = 0.8;
 

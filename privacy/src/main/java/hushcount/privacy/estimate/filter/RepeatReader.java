@@ -74,7 +74,8 @@ final class RepeatReader {
         TallyReader.Sample period = tallies.between(since, minute);
         double doubted = Math.max(period.shareOfFew(), shareOfRepeats(since, minute, ratio));
         double forPoints = everyone == null && demand.isKnown(Anchors.through(minute))
-                ? (1 - EXPLAINED_MARGIN) * (1 - doubted) * period.capped() - EXPLAINED_MARGIN * (double) period.counted()
+                ? (1 - EXPLAINED_MARGIN) * (1 - doubted) * period.capped()
+                        - EXPLAINED_MARGIN * (double) period.counted()
                 : 0;
         double bots = shareOfBots(minute);
         boolean common = areCommon(minute);
@@ -121,7 +122,9 @@ final class RepeatReader {
     }
 
     private double refused(int minute) {
-        return minute == MIDNIGHT ? 0 : traffic.whole(minute).events().mean() - traffic.whole(minute).counted();
+        return minute == MIDNIGHT
+                ? 0
+                : traffic.whole(minute).events().mean() - traffic.whole(minute).counted();
     }
 
     private double refusedForPoints(int minute) {
@@ -132,8 +135,8 @@ final class RepeatReader {
     private double counted(int minute) {
         TallyReader.Sample day = tallies.through(minute);
         double stddev = Math.sqrt(day.noise());
-        return tallies.events(
-                Math.max((double) day.counted() - (everyone == null ? 0 : CAUTION * stddev), 1 + Interval.Z_95 * stddev));
+        return tallies.events(Math.max(
+                (double) day.counted() - (everyone == null ? 0 : CAUTION * stddev), 1 + Interval.Z_95 * stddev));
     }
 
     /** A listener's counted events. The more of a group's may be refused beyond everyone's, the nearer it is to the most. */

@@ -58,7 +58,8 @@ record Scales(double[] counted, double[] ratios) {
 
     /** Without this share of the refusals. */
     Scales without(double share) {
-        return new Scales(counted, Arrays.stream(ratios).map(ratio -> (1 - share) * ratio).toArray());
+        return new Scales(
+                counted, Arrays.stream(ratios).map(ratio -> (1 - share) * ratio).toArray());
     }
 
     int size() {

@@ -43,7 +43,12 @@ final class SpanEstimator implements Estimator {
     private final Map<Integer, Scales> atAnchors = new HashMap<>();
 
     SpanEstimator(Calibration calibration, int keyIndex, Published everyones, Published activity) {
-        this(calibration, keyIndex, everyones, new Demand(new HeavyListening(calibration, activity), keyIndex == 0), null);
+        this(
+                calibration,
+                keyIndex,
+                everyones,
+                new Demand(new HeavyListening(calibration, activity), keyIndex == 0),
+                null);
     }
 
     private SpanEstimator(
@@ -66,9 +71,23 @@ final class SpanEstimator implements Estimator {
                 published,
                 everyone == null ? null : everyone.tallies);
         // Preferred keys and the others have tallies apart, while the activity is of both.
-        traffic = new TrafficReader(tallies, anchor -> calibration.preferredKeys() == null ? demand.ratioForPoints(anchor) : 0, everyone == null ? null : everyone.traffic);
-        repeats = new RepeatReader(calibration.parameters().capsOf(keyIndex), tallies, traffic, demand, everyone == null ? null : everyone.repeats);
-        doubts = new DoubtReader(calibration.parameters().caps().selfSet(), tallies, traffic, demand, repeats, everyone == null ? null : everyone.doubts);
+        traffic = new TrafficReader(
+                tallies,
+                anchor -> calibration.preferredKeys() == null ? demand.ratioForPoints(anchor) : 0,
+                everyone == null ? null : everyone.traffic);
+        repeats = new RepeatReader(
+                calibration.parameters().capsOf(keyIndex),
+                tallies,
+                traffic,
+                demand,
+                everyone == null ? null : everyone.repeats);
+        doubts = new DoubtReader(
+                calibration.parameters().caps().selfSet(),
+                tallies,
+                traffic,
+                demand,
+                repeats,
+                everyone == null ? null : everyone.doubts);
     }
 
     @Override
@@ -107,8 +126,13 @@ final class SpanEstimator implements Estimator {
     private Scales at(int anchor) {
         return anchor == MIDNIGHT
                 ? Scales.NONE
-                : atAnchors.computeIfAbsent(anchor, _ -> Scales.of(traffic.spans(anchor), traffic.whole(anchor).ratio(), doubts.mostRatio())
-                        .without(repeats.shareOfBots(anchor)));
+                : atAnchors.computeIfAbsent(
+                        anchor,
+                        _ -> Scales.of(
+                                        traffic.spans(anchor),
+                                        traffic.whole(anchor).ratio(),
+                                        doubts.mostRatio())
+                                .without(repeats.shareOfBots(anchor)));
     }
 
     /** All that the group's keys share in one period. */
@@ -126,7 +150,10 @@ final class SpanEstimator implements Estimator {
             List<Traffic> pieces = traffic.pieces(cuts);
             double[] noises = new double[pieces.size()];
             Arrays.setAll(noises, i -> keyVariance * noise.varianceOfChange(cuts[i], cuts[i + 1]));
-            Scales scales = since == MIDNIGHT ? ofDay(minute) : Scales.of(pieces, Traffic.ratioOf(pieces), doubts.mostRatio()).without(repeats.shareOfBots(minute));
+            Scales scales = since == MIDNIGHT
+                    ? ofDay(minute)
+                    : Scales.of(pieces, Traffic.ratioOf(pieces), doubts.mostRatio())
+                            .without(repeats.shareOfBots(minute));
             profile = new Profile(pieces, scales, noises, doubts.unmeasured(minute, pieces));
             open = doubts.between(since, minute, pieces, profile.scales.meanRatio(pieces.size()));
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
@@ -177,7 +204,8 @@ final class SpanEstimator implements Estimator {
             if (directVariances[hidden] == 0) {
                 double[] weights = new double[directVariances.length];
                 double unseen = profile.scales.meanRatio(hidden + 1);
-                Arrays.setAll(weights, i -> 1 + (i <= hidden ? unseen : profile.scales.ratios()[i]));
+                Arrays.setAll(
+                        weights, i -> 1 + (i <= hidden ? unseen : profile.scales.ratios()[i]));
                 directVariances[hidden] = keyVariance * noise.variance(cuts, weights);
             }
             return directVariances[hidden];

@@ -1,10 +1,10 @@
 package hushcount.privacy.estimate.filter;
-import java.util.List;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.Interval;
 import hushcount.privacy.estimate.Belief;
+import java.util.List;
 
 /**
  * What a group's listeners did in some minutes.

@@ -112,10 +112,12 @@ final class TrafficReader {
         Belief events = ended.isEmpty()
                 ? whole(minute).events()
                 : expectedSince(anchor, minute)
-                        .given(eventsOf(sample), PRESENT_SURPRISE).within(Scales.LEAST_COUNTED, Double.POSITIVE_INFINITY);
+                        .given(eventsOf(sample), PRESENT_SURPRISE)
+                        .within(Scales.LEAST_COUNTED, Double.POSITIVE_INFINITY);
         Belief usual = loosened(keptSince(anchor, minute), NEAR_SPREAD);
         // A fresh share every minute would make large keys jump, so it is followed only if it clearly differs.
-        double kept = keptShare(new Belief(usual.mean(), 0), sample, PRESENT_SURPRISE).mean();
+        double kept =
+                keptShare(new Belief(usual.mean(), 0), sample, PRESENT_SURPRISE).mean();
         Belief best = keptShare(usual, sample, SURPRISE);
         return new Traffic(events, new Belief(kept, best.variance() + square(best.mean() - kept)));
     }
@@ -132,12 +134,15 @@ final class TrafficReader {
     /** The share of the last span. A group's moves from there as everyone's has. */
     private Belief keptSince(int anchor, int minute) {
         if (anchor == MIDNIGHT) {
-            return everyone == null ? new Belief(1, square(UNEXPLAINED_SPREAD)) : everyone.present(minute).kept();
+            return everyone == null
+                    ? new Belief(1, square(UNEXPLAINED_SPREAD))
+                    : everyone.present(minute).kept();
         }
         Belief last = spans(anchor).getLast().kept();
         double times = everyone == null
                 ? 1
-                : (1 + everyone.spans(anchor).getLast().ratio()) / (1 + everyone.present(minute).ratio());
+                : (1 + everyone.spans(anchor).getLast().ratio())
+                        / (1 + everyone.present(minute).ratio());
         return new Belief(times * last.mean(), square(times) * last.variance()).within(0, 1);
     }
 
@@ -210,7 +215,9 @@ final class TrafficReader {
         for (int i = from; i < to; i++) {
             double part = usual.get(i).events().mean() / events;
             spans[i] = new Traffic(
-                    new Belief(part * whole.events().mean(), square(part) * whole.events().variance()),
+                    new Belief(
+                            part * whole.events().mean(),
+                            square(part) * whole.events().variance()),
                     loosened(whole.keptAt(times(usual.get(i).ratio(), ratio)), FAR_SPREAD));
         }
     }

@@ -1,11 +1,4 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Belief;
-import hushcount.privacy.estimate.Estimate;
-import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.HeavyListening;
-import hushcount.privacy.estimate.TallyReader;
-import hushcount.privacy.estimate.TimingBias;
-import hushcount.privacy.estimate.Waypoints;
 
 import static hushcount.privacy.estimate.Belief.square;
 import static hushcount.privacy.estimate.TallyReader.MIDNIGHT;
@@ -17,6 +10,13 @@ import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
 import hushcount.privacy.Tree;
+import hushcount.privacy.estimate.Belief;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.TallyReader;
+import hushcount.privacy.estimate.TimingBias;
+import hushcount.privacy.estimate.Waypoints;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -140,11 +140,14 @@ public final class HalvesEstimator implements Estimator {
      *
      * @param activity the values of {@link HeavyListening#keys}
      */
-    public HalvesEstimator(Calibration calibration, int firstMinute, int keyIndex, Published everyones, Published activity) {
+    public HalvesEstimator(
+            Calibration calibration, int firstMinute, int keyIndex, Published everyones, Published activity) {
         this(calibration, firstMinute, keyIndex, everyones, new HeavyListening(calibration, activity), null);
     }
 
-    private HalvesEstimator(Calibration calibration, int firstMinute,
+    private HalvesEstimator(
+            Calibration calibration,
+            int firstMinute,
             int keyIndex,
             Published published,
             HeavyListening heavyListening,
@@ -153,7 +156,7 @@ public final class HalvesEstimator implements Estimator {
         this.calibration = calibration;
         versions = calibration.versions();
         this.firstMinute = firstMinute;
- this.keyIndex = keyIndex;
+        this.keyIndex = keyIndex;
         this.ofAll = ofAll;
         int owner = Tallies.ownerOf(calibration.parameters(), keyIndex);
         tallies = new TallyReader(
@@ -164,7 +167,8 @@ public final class HalvesEstimator implements Estimator {
                 ofAll == null ? null : ofAll.tallies);
     }
 
-    @Override public Estimator ofGroup(Published groups) {
+    @Override
+    public Estimator ofGroup(Published groups) {
         return new HalvesEstimator(calibration, firstMinute, keyIndex, groups, heavyListening, this);
     }
 
@@ -273,7 +277,8 @@ public final class HalvesEstimator implements Estimator {
         double noise = square(calibration.stddevOfChange(keyIndex, since, minute));
         double counted = (double) (now - before);
         if (versions.withholdsGuesses()) {
-            Scaling timed = timed(scaling, since, minute, before, Halves.of(between).halfway(), now);
+            Scaling timed =
+                    timed(scaling, since, minute, before, Halves.of(between).halfway(), now);
             double mostRefused =
                     refusedInPeriods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> mostRefused(since, minute));
             return day(minute)

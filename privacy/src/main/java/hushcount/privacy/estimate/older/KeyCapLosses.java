@@ -1,5 +1,4 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Belief;
 
 import static hushcount.privacy.estimate.Belief.square;
 

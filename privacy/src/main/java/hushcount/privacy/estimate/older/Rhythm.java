@@ -1,10 +1,10 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Belief;
-import hushcount.privacy.estimate.TimingBias;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.estimate.Belief;
+import hushcount.privacy.estimate.TimingBias;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Belief;
-import hushcount.privacy.estimate.TallyReader;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tree;
+import hushcount.privacy.estimate.Belief;
+import hushcount.privacy.estimate.TallyReader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -74,14 +74,16 @@ class SpanEstimatorTest {
         assertThat(total(ofAll, MINUTE, played(64, 128)).value()).isCloseTo(80_000, withinPercentage(1));
         assertThat(total(ofAll, MINUTE, played(400, 464)).value()).isCloseTo(128_000, withinPercentage(1));
         IntToLongFunction across = played(288, 352);
-        assertThat(ofAll.change(299, MINUTE, across.applyAsLong(299), waypoints(MINUTE, across), 64_000).value())
+        assertThat(ofAll.change(299, MINUTE, across.applyAsLong(299), waypoints(MINUTE, across), 64_000)
+                        .value())
                 .isCloseTo(20 * 1250 + 32 * 2000, withinPercentage(1));
     }
 
     @Test
     void aSpikeIsFollowedWithinTheMinute() {
         long quiet = total(ofAll, MINUTE, minute -> 2L * minute).value();
-        assertThat(total(ofAll, MINUTE, minute -> 2L * minute + (minute == MINUTE ? 20_000 : 0)).value())
+        assertThat(total(ofAll, MINUTE, minute -> 2L * minute + (minute == MINUTE ? 20_000 : 0))
+                        .value())
                 .isCloseTo(quiet + 40_000, withinPercentage(1));
     }
 
@@ -89,15 +91,19 @@ class SpanEstimatorTest {
     void refusalsInMinutesThatCountedNothingAreSpreadOverAllKeys() {
         Estimator flooded = everyone(CALIBRATION, tallies(at -> 1e6 * Math.min(at, 640), at -> at > 640 ? 1.6e8 : 0));
         for (int minute : new int[] {MINUTE, 671, 690, 900}) {
-            assertThat(total(flooded, minute, played(0, 640)).value()).as("at %d", minute).isCloseTo(800_000, withinPercentage(3));
+            assertThat(total(flooded, minute, played(0, 640)).value())
+                    .as("at %d", minute)
+                    .isCloseTo(800_000, withinPercentage(3));
         }
     }
 
     @Test
     void aLargeGroupHasItsOwnRatiosAndASmallOneEveryones() {
-        assertThat(total(ofAll.ofGroup(tallies(at -> 5e5 * at, at -> 1e6 * at)), MINUTE, played(64, 128)).value())
+        assertThat(total(ofAll.ofGroup(tallies(at -> 5e5 * at, at -> 1e6 * at)), MINUTE, played(64, 128))
+                        .value())
                 .isCloseTo(192_000, withinPercentage(2));
-        assertThat(total(ofAll.ofGroup(tallies(at -> 3.0 * at, _ -> -9000)), MINUTE, played(64, 128)).value())
+        assertThat(total(ofAll.ofGroup(tallies(at -> 3.0 * at, _ -> -9000)), MINUTE, played(64, 128))
+                        .value())
                 .isCloseTo(80_000, withinPercentage(3));
     }
 
@@ -111,7 +117,8 @@ class SpanEstimatorTest {
 
     @Test
     void withoutNoiseOrRefusalsTheEstimateIsTheCount() {
-        Estimator exact = everyone(Calibration.of(Parameters.DEFAULT.withEpsilon(1e7)), tallies(at -> at / 3.0, _ -> 0));
+        Estimator exact =
+                everyone(Calibration.of(Parameters.DEFAULT.withEpsilon(1e7)), tallies(at -> at / 3.0, _ -> 0));
         SplittableRandom random = new SplittableRandom(1);
         for (double pace : new double[] {0, 0.01, 3, 1e9}) {
             long[] counts = Fixtures.roughSeries(random, pace, 0);
@@ -154,7 +161,8 @@ class SpanEstimatorTest {
                 variance += ofCuts[i] * ofCuts[j] * Tree.covariance(CALIBRATION.levelShares(), cuts[i], cuts[j]);
             }
         }
-        assertThat(AnchorNoise.of(CALIBRATION.levelShares()).variance(cuts, weights)).isCloseTo(variance, within(1e-9));
+        assertThat(AnchorNoise.of(CALIBRATION.levelShares()).variance(cuts, weights))
+                .isCloseTo(variance, within(1e-9));
     }
 
     @Test
@@ -167,11 +175,14 @@ class SpanEstimatorTest {
         for (int minute = 1; minute < MINUTES; minute += 3) {
             for (int since : new int[] {minute / 10, minute * 2 / 3, minute - 1}) {
                 read.clear();
-                Estimator estimator = Estimators.ofEveryone(CALIBRATION, 0, 0, tallies, tallies).ofGroup(tallies);
+                Estimator estimator = Estimators.ofEveryone(CALIBRATION, 0, 0, tallies, tallies)
+                        .ofGroup(tallies);
                 total(estimator, minute, played(0, MINUTES));
-                assertThat(Estimators.tallyMinutes(CALIBRATION.versions(), minute)).containsAll(read);
+                assertThat(Estimators.tallyMinutes(CALIBRATION.versions(), minute))
+                        .containsAll(read);
                 estimator.change(since, minute, 0, Waypoints.NONE, 1000);
-                assertThat(IntStream.of(since, minute).flatMap(at -> Estimators.tallyMinutes(CALIBRATION.versions(), at)))
+                assertThat(IntStream.of(since, minute)
+                                .flatMap(at -> Estimators.tallyMinutes(CALIBRATION.versions(), at)))
                         .containsAll(read);
             }
         }
@@ -212,7 +223,8 @@ class SpanEstimatorTest {
             int until = random.nextInt(from, MINUTES);
             long noise = 1 + random.nextInt(2) * 10_000L;
             return IntStream.range(0, MINUTES)
-                    .mapToLong(minute -> all[Math.clamp(minute, from, until)] - all[from] + random.nextLong(1 - noise, noise))
+                    .mapToLong(minute ->
+                            all[Math.clamp(minute, from, until)] - all[from] + random.nextLong(1 - noise, noise))
                     .toArray();
         });
         return (position, minute) -> series[position][minute];

@@ -1,7 +1,4 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.Waypoints;
-import hushcount.privacy.estimate.SimulatedDay;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,9 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.SimulatedDay;
+import hushcount.privacy.estimate.Waypoints;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,4 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Estimate;
-import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.Waypoints;
-import hushcount.privacy.estimate.SimulatedDay;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,13 +9,16 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Fixtures;
-import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.SimulatedDay;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.noise.Publisher;
 import java.util.HashSet;
 import java.util.List;
@@ -30,16 +29,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class HalvesEstimatorTest {
     private static final int MINUTE = 655;
-    private static final Parameters PARAMETERS = Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED)).withVersions(versions(3));
+    private static final Parameters PARAMETERS =
+            Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED)).withVersions(versions(3));
     private static final Calibration CALIBRATION = Calibration.of(PARAMETERS);
 
     private static final TallyRule RULE = new TallyRule(PARAMETERS, 0);
 
-    private final Estimator ofAll = new HalvesEstimator(CALIBRATION, 0, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
+    private final Estimator ofAll =
+            new HalvesEstimator(CALIBRATION, 0, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
 
     private static RuleVersions versions(int estimator) {
         return new RuleVersions(Math.min(3, estimator), estimator);
@@ -114,8 +114,8 @@ class HalvesEstimatorTest {
 
     @Test
     void withoutNoiseOrCappedEventsTheEstimateIsTheCount() {
-        Estimator exact =
-                new HalvesEstimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, 0, tallies(30, 90, 0, 0), (_, _) -> 0);
+        Estimator exact = new HalvesEstimator(
+                Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, 0, tallies(30, 90, 0, 0), (_, _) -> 0);
         assertThat(LongStream.of(0, 7, 8, 1L << 40)
                         .map(count ->
                                 exact.total(MINUTE, steady(count / 2), count).value()))
@@ -153,7 +153,8 @@ class HalvesEstimatorTest {
         "3, 2016, 4000, true",
         "3, 2016, 15000, true",
         "3, 92, 90000, false",
-"4, 2016, 4000, true", "4, 92, 90000, false"
+        "4, 2016, 4000, true",
+        "4, 92, 90000, false"
     })
     void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(
             int version, int events, int listeners, boolean flagged) {
@@ -189,8 +190,8 @@ class HalvesEstimatorTest {
         int index = Tallies.indexOf(Tallies.ALL_COUNTED, 0);
         Estimator.Published tallies =
                 (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
-        Estimator estimator =
-                new HalvesEstimator(Calibration.of(PARAMETERS.withVersions(versions(version))), 0, 0, tallies, (_, _) -> 0);
+        Estimator estimator = new HalvesEstimator(
+                Calibration.of(PARAMETERS.withVersions(versions(version))), 0, 0, tallies, (_, _) -> 0);
         assertThat(estimator.total(MINUTE, steady(100), 100).unbounded()).isEqualTo(flagged);
     }
 
@@ -201,5 +202,4 @@ class HalvesEstimatorTest {
                 new SimulatedDay(Calibration.of(Parameters.DEFAULT.withVersions(versions(version))), 92, listeners);
         assertThat(day.total(MINUTES - 1).high()).isBetween(day.raw(MINUTES - 1), 3 * day.raw(MINUTES - 1));
     }
-
 }

@@ -1,7 +1,4 @@
 package hushcount.privacy.estimate.older;
-import hushcount.privacy.estimate.Estimate;
-import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.Waypoints;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,9 @@ import hushcount.privacy.Fixtures;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.Waypoints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,7 +36,8 @@ class ThirdEstimatorTest {
             long[][] levels = series(900, pace / 10, pace / 40, pace / 200);
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
             Estimator ofAll = new HalvesEstimator(
-                    THIRD, 0,
+                    THIRD,
+                    0,
                     0,
                     (tier, minute) -> everyones[tier][minute],
                     (level, minute) -> levels[Math.min(2, level / 3)][minute]);

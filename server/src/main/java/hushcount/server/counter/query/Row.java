@@ -1,8 +1,8 @@
 package hushcount.server.counter.query;
-import hushcount.wire.ByteReader;
-import hushcount.wire.ByteWriter;
 
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 

@@ -1,9 +1,9 @@
 package hushcount.server.counter.serve;
-import hushcount.privacy.Tree;
 
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Tree;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.view.View.Published;
 import java.nio.ByteBuffer;

@@ -107,11 +107,6 @@ record Scan(
     }
 
     private static Row readRow(ByteReader in) {
-        return new Row(
-                in.readBytes(),
-                in.readSignedVarint(),
-                in.readSignedVarint(),
-                in.readBoolean(),
-                in.readBytes());
+        return new Row(in.readBytes(), in.readSignedVarint(), in.readSignedVarint(), in.readBoolean(), in.readBytes());
     }
 }

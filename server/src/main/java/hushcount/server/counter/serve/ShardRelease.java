@@ -1,15 +1,15 @@
 package hushcount.server.counter.serve;
-import hushcount.privacy.estimate.filter.Estimators;
-import hushcount.server.counter.tally.EarlierCounts;
 
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.Row;
+import hushcount.server.counter.tally.EarlierCounts;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.ListedKeys;
 import hushcount.server.counter.tally.Plan;
@@ -85,13 +85,18 @@ final class ShardRelease {
         int[] indexes = rows.stream().mapToInt(row -> firstAfter(row.key()) - 1).toArray();
         ExactCounts exact = minutes.length == 0
                 ? null
-                : earlierCounts.of(shard, history, Arrays.stream(indexes).map(index -> ordinals[index]).toArray(), minutes);
+                : earlierCounts.of(
+                        shard,
+                        history,
+                        Arrays.stream(indexes).map(index -> ordinals[index]).toArray(),
+                        minutes);
         Publisher publisher = plan.publisher(salts);
         List<Row> completed = new ArrayList<>();
         for (int i = 0; i < indexes.length; i++) {
             Row row = rows.get(i);
             int from = shownFrom[indexes[i]];
-            long[] values = exact == null ? new long[0] : exact.publish(i * minutes.length, publisher, row.key(), minutes);
+            long[] values =
+                    exact == null ? new long[0] : exact.publish(i * minutes.length, publisher, row.key(), minutes);
             int hidden = 0;
             while (hidden < minutes.length && minutes[hidden] < from) {
                 hidden++;

@@ -1,6 +1,6 @@
 package hushcount.server.counter.serve;
-import hushcount.server.counter.tally.EarlierCounts;
 
+import hushcount.server.counter.tally.EarlierCounts;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
 import java.util.LinkedHashMap;

@@ -1,7 +1,4 @@
 package hushcount.server.read.figure;
-import java.util.Set;
-import java.util.HashSet;
-import hushcount.privacy.estimate.filter.Estimators;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
@@ -12,13 +9,16 @@ import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,9 @@ public final class DayFigures {
             Estimator.Published published =
                     want(Tallies.keys(release.parameters(), group.keyIndex, group.values, group.preferred));
             estimator = group.values.isEmpty()
-                    ? Estimators.ofEveryone(release.calibration(), release.firstWithValues() - midnight,
+                    ? Estimators.ofEveryone(
+                            release.calibration(),
+                            release.firstWithValues() - midnight,
                             group.keyIndex,
                             published,
                             want(HeavyListening.keys(release.parameters())))

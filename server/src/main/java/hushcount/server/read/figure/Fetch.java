@@ -1,7 +1,7 @@
 package hushcount.server.read.figure;
-import hushcount.privacy.Tree;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Tree;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -43,7 +43,10 @@ public final class Fetch {
 
     /** How many of its values lie at anchor minutes, whose noise is drawn in one step each. */
     long valuesAtAnchors() {
-        return keys * Arrays.stream(minutes).filter(minute -> (minute + 1) % Tree.ANCHOR_SPAN == 0).count();
+        return keys
+                * Arrays.stream(minutes)
+                        .filter(minute -> (minute + 1) % Tree.ANCHOR_SPAN == 0)
+                        .count();
     }
 
     long values() {

@@ -31,7 +31,9 @@ public final class SteadyLookUp {
 
     Fetch ask(Release release, List<byte[]> keys, IntStream minutes) {
         Fetch fetch = new Fetch(counters, release, keys, minutes);
-        stepNanos += fetch.keys() * NANOS_PER_KEY + (fetch.values() - fetch.valuesAtAnchors()) * NANOS_PER_VALUE + fetch.valuesAtAnchors() * NANOS_PER_ANCHOR;
+        stepNanos += fetch.keys() * NANOS_PER_KEY
+                + (fetch.values() - fetch.valuesAtAnchors()) * NANOS_PER_VALUE
+                + fetch.valuesAtAnchors() * NANOS_PER_ANCHOR;
         asked.add(fetch);
         return fetch;
     }

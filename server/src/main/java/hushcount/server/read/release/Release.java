@@ -1,6 +1,6 @@
 package hushcount.server.read.release;
-import hushcount.formats.Minutes;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;

@@ -130,7 +130,9 @@ class ReadWorkTest {
     }
 
     private static byte[] scan(ShardReleases releases, History history, Scan scan) {
-        return releases.get(0, history, scan).scan(scan, history, Catalogue.EMPTY).encode();
+        return releases.get(0, history, scan)
+                .scan(scan, history, Catalogue.EMPTY)
+                .encode();
     }
 
     private static Scan top(int minute) {
