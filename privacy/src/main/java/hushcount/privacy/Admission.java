@@ -179,7 +179,7 @@ public final class Admission {
         tally(index, tier, sink);
         if (tier != TallyRule.NO_TIER
                 && rules[index].isFilled(keyStates)
-                && tallyRules[index].samplesFilling(CapRule.spent(capStates[index]), listenerHash)) {
+                && tallyRules[index].samplesFilling(CapRule.spent(capStates[index]))) {
             tally(index, TallyRule.FILLING_TIER, sink);
         }
     }

@@ -24,11 +24,8 @@ public final class TallyRule {
     /** From version 4 of the estimator on, it samples the counted events that fill their listener's cap on their key. */
     public static final int FILLING_TIER = 5;
 
-    /** Its stride is this many times the counted tier's. */
-    public static final int FILLING_SPARSENESS = 3;
-
     private static final int MOST_COUNTED = 12;
-    private static final int MOST_FILLING = MOST_COUNTED / FILLING_SPARSENESS;
+    private static final int MOST_FILLING = 5;
     private static final List<Integer> CAPPED_CAPACITIES = List.of(24, 12, 8, 8);
     private static final List<Integer> CAPPED_SPARSENESS = List.of(1, 8, 64, 512);
 
@@ -115,9 +112,12 @@ public final class TallyRule {
         return sampled ? COUNTED_TIER : NO_TIER;
     }
 
-    /** Whether a counted event that was sampled lies on one of the marks of {@link #FILLING_TIER}, which are every third. */
-    boolean samplesFilling(long spentUnits, long listenerHash) {
-        return talliesFilling && (spentUnits + (listenerHash & PHASE_MASK)) / markUnits % FILLING_SPARSENESS == 0;
+    /**
+     * Whether a counted event that was sampled may add to {@link #FILLING_TIER}. Only a listener's first five marks may, so the tier
+     * misses the later keys of those who play much. Sparser marks would reach all, but hide it in the noise of most audiences.
+     */
+    boolean samplesFilling(long spentUnits) {
+        return talliesFilling && spentUnits <= MOST_FILLING * markUnits;
     }
 
     /** The remainder by the marks' distance, without the division that would take as long as all the caps. */

@@ -62,7 +62,7 @@ class TallyRuleTest {
         Admission admission = new Admission(Calibration.of(Parameters.DEFAULT.withCaps(new Caps(points, 1, 0))));
         for (int listener = 0; listener < 300; listener++) {
             long[] tallies = tallies(admission, points + 200, 0, () -> 0);
-            assertThat(tallies[TallyRule.FILLING_TIER]).isLessThanOrEqualTo(4);
+            assertThat(tallies[TallyRule.FILLING_TIER]).isLessThanOrEqualTo(5);
             assertThat(Arrays.stream(tallies).map(each -> each * each).sum()).isBetween(848L, 1024L);
             assertThat(Arrays.stream(tallies).sum()).isLessThanOrEqualTo(TallyRule.mostSampled(RuleVersions.NEWEST));
         }
@@ -79,7 +79,7 @@ class TallyRuleTest {
         for (int listener = 0; listener < listeners; listener++) {
             sampled += tallies(admission, plays, 1, random::nextLong)[TallyRule.FILLING_TIER];
         }
-        long stride = TallyRule.FILLING_SPARSENESS * new TallyRule(parameters, 0).stride(TallyRule.COUNTED_TIER);
+        long stride = new TallyRule(parameters, 0).stride(TallyRule.COUNTED_TIER);
         assertThat((double) sampled * stride / listeners).isCloseTo(filled, withinPercentage(6));
     }
 

@@ -73,7 +73,7 @@ class NeighboursTest {
 
         long[] moved = movedByTarget(parameters, plays, Tallies.keys(parameters, 0, List.of("US")));
 
-        assertThat(moved).containsExactly(12, 24, 12, 8, 8, 4);
+        assertThat(moved).containsExactly(12, 24, 12, 8, 8, 5);
     }
 
     @Test

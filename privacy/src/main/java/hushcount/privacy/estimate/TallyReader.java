@@ -264,8 +264,7 @@ public final class TallyReader {
         double noise = square(calibration.stddev(tallyIndex, minute));
         double filling = Math.max(0, value(TallyRule.FILLING_TIER, minute));
         double counted = Math.max(1, counted(minute));
-        return TallyRule.FILLING_SPARSENESS
-                * (filling - Interval.Z_95 * Math.sqrt(noise + filling))
+        return (filling - Interval.Z_95 * Math.sqrt(noise + filling))
                 / (counted + Interval.Z_95 * Math.sqrt(noise + counted));
     }
 

@@ -93,13 +93,16 @@ final class DoubtReader {
         for (int i = 0; i < unmeasured.length && since != MIDNIGHT; i++) {
             ceiling = Math.max(ceiling, 1 + unmeasured[i] / (1 + pieces.get(i).ratio()));
         }
+        RepeatLosses losses = repeats.between(since, minute, ratio);
+        // Where repeats are common, counts stand still because their keys are full, and the refusals lie on those same keys.
+        boolean frozen = isFrozen(pieces, day) && !(losses.common() && since == MIDNIGHT);
         return new Doubts(
                 lowest,
                 highest,
                 ceiling,
-                repeats.between(since, minute, ratio),
+                losses,
                 overflow >= MOST_OVERFLOW
-                        || isFrozen(pieces, day)
+                        || frozen
                         || (everyone == null ? this : everyone).isUnconfirmed(minute));
     }
 

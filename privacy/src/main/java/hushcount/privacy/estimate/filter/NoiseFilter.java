@@ -18,7 +18,7 @@ import java.util.Arrays;
  */
 final class NoiseFilter {
     /** How far a key must be from what was expected, in standard deviations, to overrule that. */
-    private static final double SURPRISE = 3;
+    private static final double SURPRISE = 3.1;
 
     /** How far the steady estimate of a key that fits well is expected to be off, relative to its size. */
     private static final double DRIFT = 0.03;

@@ -29,7 +29,7 @@ final class RepeatReader {
     private static final double MOST_LEFT_OUT = 0.9;
 
     /** Repeats are common once this share of the counted events was played on keys that their listeners played up to the cap. */
-    private static final double COMMON_FILLING = 2.0 / 3;
+    private static final double COMMON_FILLING = 0.6;
 
     /** Under a lower cap on one key, to fill it is no sign of repeating. */
     private static final int LEAST_TELLING_CAP = 3;
