@@ -6,6 +6,7 @@ import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.wire.NodeUrls;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -284,7 +285,7 @@ public final class Api {
                         .mapToObj(later -> urls.get((first + later) % urls.size()))
                         .toList();
                 Optional<HttpResponse<InputStream>> response =
-                        watch.send(request.uri(url.resolve(path)).build(), untried);
+                        watch.send(request.uri(NodeUrls.at(url, path)).build(), untried);
                 if (response.isPresent()) {
                     current = index;
                     return response.get();
