@@ -1,4 +1,5 @@
 package hushcount.cli.plan;
+import java.util.Arrays;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -40,6 +41,10 @@ public final class Releases {
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
     private Map<Long, Double> knownKeys = Map.of();
+    /** Of the key last published. They stay the same for half an hour. */
+    private Waypoints latestWaypoints = Waypoints.NONE;
+
+    private int[] latestMinutes = {};
     private int readableFrom;
     private boolean preferred;
 
@@ -103,6 +108,8 @@ public final class Releases {
 
     int publish(long key, long[] exact) {
         preferred = trial.prefers(key);
+        latestMinutes = new int[0];
+        latestWaypoints = Waypoints.NONE;
         int listed = publishAndList(key, exact);
         readableFrom = calibration.parameters().lookups() == Lookups.ANY ? 0 : listed;
         return listed;
@@ -168,9 +175,12 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        return Waypoints.of(
-                Estimators.waypointMinutes(calibration.versions(), minute),
-                at -> at < readableFrom ? null : counts[at]);
+        int[] minutes = Estimators.waypointMinutes(calibration.versions(), minute);
+        if (!Arrays.equals(minutes, latestMinutes)) {
+            latestMinutes = minutes;
+            latestWaypoints = Waypoints.of(minutes, at -> at < readableFrom ? null : counts[at]);
+        }
+        return latestWaypoints;
     }
 
     private Estimator estimatorFor(int groupOfKey) {
