@@ -25,6 +25,9 @@ final class RepeatReader {
     /** What the want of points explains may be too much by this share of itself, and of the counted events. */
     private static final double EXPLAINED_MARGIN = 0.1;
 
+    /** Where nothing explains the refusals, a few listeners may have had this share of them. The others lose some too. */
+    private static final double MOST_OF_FEW = 0.9;
+
     /** Values leave out at most this share of the refusals. Long before that they are withheld. */
     private static final double MOST_LEFT_OUT = 0.9;
 
@@ -105,7 +108,7 @@ final class RepeatReader {
         // Where activity cannot explain refusals, a few listeners may have lost them in loops.
         double ofFew = Math.min(ratio, tallies.mostRatioOfFew(minute));
         if (!demand.isKnown(Anchors.through(minute))) {
-            return Math.min(1, ofFew / (1 + ratio) * (1 + ofPeriod) / ofPeriod);
+            return Math.min(MOST_OF_FEW, ofFew / (1 + ratio) * (1 + ofPeriod) / ofPeriod);
         }
         if (everyone == null) {
             return Math.max(unexplained(MIDNIGHT, minute), unexplained(Anchors.through(since), minute));

@@ -57,7 +57,7 @@ public final class ReadServer implements AutoCloseable {
             LocalFiles files,
             IntFunction<Optional<ShardStore>> stores) {
         this.env = env;
-        releases = new ShardReleases(env.maxHeapBytes() / 8);
+        releases = new ShardReleases(env.maxHeapBytes() / 8, hasher);
         int threads = Math.clamp(env.processors() / 2, 1, 8);
         smallThreads = env.pool("counter-read", Urgency.RELEASE, threads);
         largeThreads = env.pool("counter-bulk-read", Urgency.VERDICT, threads);

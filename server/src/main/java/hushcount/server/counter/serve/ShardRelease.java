@@ -9,7 +9,6 @@ import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.Row;
-import hushcount.server.counter.tally.EarlierCounts;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.ListedKeys;
 import hushcount.server.counter.tally.Plan;
@@ -32,16 +31,13 @@ final class ShardRelease {
     /** Empty unless this is for risers. A count that may not be shown is 0, so that the order does not tell it. */
     private final long[] earlier;
 
-    private final int shard;
-    private final int[] ordinals;
-    private final EarlierCounts earlierCounts;
+    private final RecentWaypoints waypoints;
 
     /** By row: the first minute whose count may be shown. */
     private final int[] shownFrom;
 
-    ShardRelease(int shard, History history, Scan scan, SpanTotals totals, EarlierCounts earlierCounts) {
-        this.shard = shard;
-        this.earlierCounts = earlierCounts;
+    ShardRelease(int shard, History history, Scan scan, SpanTotals totals, RecentWaypoints waypoints) {
+        this.waypoints = waypoints;
         plan = history.plan();
         salts = history.salts();
         Parameters parameters = plan.calibration().parameters();
@@ -54,8 +50,6 @@ final class ShardRelease {
         }
         keys = bytes.toByteArray();
         counts = published(listed, scan.minute());
-        ordinals = new int[listed.size()];
-        Arrays.setAll(ordinals, listed::ordinal);
         shownFrom = new int[listed.size()];
         Arrays.setAll(shownFrom, row -> anyKey ? 0 : listed.listedAt(row));
         earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(listed, scan.since());
@@ -64,7 +58,7 @@ final class ShardRelease {
 
     long heapBytes() {
         return keys.length
-                + (long) Integer.BYTES * (starts.length + shownFrom.length + ordinals.length)
+                + (long) Integer.BYTES * (starts.length + shownFrom.length)
                 + (long) Long.BYTES * (counts.length + earlier.length);
     }
 
@@ -82,21 +76,12 @@ final class ShardRelease {
         int[] minutes = parameters.estimation().enabled()
                 ? Estimators.waypointMinutes(parameters.versions(), scan.minute())
                 : new int[0];
-        int[] indexes = rows.stream().mapToInt(row -> firstAfter(row.key()) - 1).toArray();
-        ExactCounts exact = minutes.length == 0
-                ? null
-                : earlierCounts.of(
-                        shard,
-                        history,
-                        Arrays.stream(indexes).map(index -> ordinals[index]).toArray(),
-                        minutes);
-        Publisher publisher = plan.publisher(salts);
+        long[][] byRow = waypoints.of(history, rows.stream().map(Row::key).toList(), minutes);
         List<Row> completed = new ArrayList<>();
-        for (int i = 0; i < indexes.length; i++) {
+        for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
-            int from = shownFrom[indexes[i]];
-            long[] values =
-                    exact == null ? new long[0] : exact.publish(i * minutes.length, publisher, row.key(), minutes);
+            int from = shownFrom[firstAfter(row.key()) - 1];
+            long[] values = byRow[i];
             int hidden = 0;
             while (hidden < minutes.length && minutes[hidden] < from) {
                 hidden++;

@@ -68,10 +68,6 @@ public final class ListedKeys {
         return rows.get(row).key();
     }
 
-    public int ordinal(int row) {
-        return rows.get(row).ordinal();
-    }
-
     public int listedAt(int row) {
         return rows.get(row).minute();
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 /**
  * The exact counts of listed keys at the ends of long spans that were read last, so that a release late in the day
  * need not go through the whole day's points. What it holds follows from the listings and from what analysts asked.
+ * A second one keeps the published counts that estimates read.
  */
 public final class SpanTotals {
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
@@ -17,11 +18,11 @@ public final class SpanTotals {
     record Name(int shard, long fingerprint, int keyIndex, int minute) {}
 
     /** Empty if nothing is kept under that name. Not to be changed. */
-    synchronized long[] get(Record name) {
+    public synchronized long[] get(Record name) {
         return recent.getOrDefault(name, new long[0]);
     }
 
-    synchronized void put(Record name, long[] counts) {
+    public synchronized void put(Record name, long[] counts) {
         long[] replaced = recent.put(name, counts);
         bytes += bytesOf(counts) - (replaced == null ? 0 : bytesOf(replaced));
         while (bytes > MOST_BYTES) {

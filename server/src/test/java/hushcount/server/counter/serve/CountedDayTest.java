@@ -114,7 +114,7 @@ class CountedDayTest {
             beforeClose = tally.history();
         }
         assertThatIllegalStateException()
-                .isThrownBy(() -> new ShardReleases(1 << 28)
+                .isThrownBy(() -> new ShardReleases(1 << 28, HASHER)
                         .get(0, beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
     }
 
@@ -178,7 +178,7 @@ class CountedDayTest {
         try (Archive archive = Archive.open(root.resolve("archive"))) {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
             History history = History.ofArchive(PLAN, archive.contents());
-            assertThat(new ShardReleases(1 << 28)
+            assertThat(new ShardReleases(1 << 28, HASHER)
                             .get(0, history, scan)
                             .scan(scan, history, Catalogue.EMPTY)
                             .rows())
