@@ -19,11 +19,11 @@ import java.util.function.Supplier;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class PeerCapacity {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final Duration REFRESH = Duration.ofSeconds(1);
     private static final Duration VALID = Duration.ofSeconds(5);
 
-    private record Answer(boolean disk, Set<Integer> fullShards, long atNanos) {}
+    private record Answer(boolean disk, Set<Integer> fullShards, Set<Integer> shardsBehind, long atNanos) {}
 
     private final Clock clock;
     private final Peers peers;
@@ -33,13 +33,21 @@ final class PeerCapacity {
     /**
      * @param disk whether this node's disk has room
      * @param fullShards the shards whose copies here would grow with more events, and have no memory for that
+     * @param shardsBehind the shards whose copies here have a backlog of entries or of their files' upkeep
      */
-    PeerCapacity(Clock clock, Peers peers, BooleanSupplier disk, Supplier<List<Integer>> fullShards) {
+    PeerCapacity(
+            Clock clock,
+            Peers peers,
+            BooleanSupplier disk,
+            Supplier<List<Integer>> fullShards,
+            Supplier<List<Integer>> shardsBehind) {
         this.clock = clock;
         this.peers = peers;
         peers.register(PeerMethod.ROOM, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
-            fullShards.get().forEach(answer::writeVarint);
+            // No shard has the number 0, so the sign tells the two kinds apart.
+            fullShards.get().forEach(answer::writeSignedVarint);
+            shardsBehind.get().forEach(shard -> answer.writeSignedVarint(-shard));
             return CompletableFuture.completedFuture(answer.toByteArray());
         });
     }
@@ -47,11 +55,11 @@ final class PeerCapacity {
     /**
      * For a leader that has room itself; never blocks. No deciding copy may be out of memory, since its node would be
      * killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
-     * sealing.
+     * sealing. Likewise a copy may fall behind, if a majority keeps up, so that one of them can take over promptly.
      */
     boolean onOtherNodes(int shard, Placement placement) {
-        int withDisk = 1;
-        boolean anyDiskFull = false;
+        int fit = 1;
+        boolean anyUnfit = false;
         for (String node : placement.holders()) {
             Answer answer =
                     node.equals(peers.self()) ? null : recentAnswer(node).orElse(null);
@@ -59,11 +67,12 @@ final class PeerCapacity {
                 return false;
             }
             if (answer != null && placement.members().contains(node)) {
-                withDisk += answer.disk() ? 1 : 0;
-                anyDiskFull |= !answer.disk();
+                boolean isFit = answer.disk() && !answer.shardsBehind().contains(shard);
+                fit += isFit ? 1 : 0;
+                anyUnfit |= !isFit;
             }
         }
-        return !anyDiskFull || 2 * withDisk > placement.members().size();
+        return !anyUnfit || 2 * fit > placement.members().size();
     }
 
     private Optional<Answer> recentAnswer(String node) {
@@ -82,9 +91,11 @@ final class PeerCapacity {
         in.expectVersion(VERSION, "an answer about room");
         boolean disk = in.readBoolean();
         Set<Integer> fullShards = new HashSet<>();
+        Set<Integer> shardsBehind = new HashSet<>();
         while (in.hasRemaining()) {
-            fullShards.add(in.readVarint());
+            int shard = (int) in.readSignedVarint();
+            (shard > 0 ? fullShards : shardsBehind).add(Math.abs(shard));
         }
-        return new Answer(disk, fullShards, clock.nanoTime());
+        return new Answer(disk, fullShards, shardsBehind, clock.nanoTime());
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
@@ -12,11 +13,10 @@ import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
-import hushcount.wire.HashRange;
+import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +77,7 @@ public final class Ledger implements AutoCloseable {
         return new Ledger(
                 genesis,
                 scratch,
-                new Standing(shard.range(), origin.firstMinute(), 0, origin.notBeforeMillis(), List.of(), List.of()),
+                Standing.first(origin, shard),
                 new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute())),
                 new Fence());
     }
@@ -173,46 +173,79 @@ public final class Ledger implements AutoCloseable {
         days.forgetBefore(day);
     }
 
+    public boolean hasDays() {
+        return days.size() > 0;
+    }
+
+    /** Whether a day that it must finish can still take events. */
+    public boolean hasOpenDay() {
+        return lastOwnDay() >= Minutes.day(standing.openMinute());
+    }
+
+    /** Its standing, outflow and fence. */
+    public byte[] withoutListeners() {
+        ByteWriter out = new ByteWriter();
+        standing.writeTo(out);
+        outflow.writeTo(out);
+        fence.writeTo(out);
+        return out.toByteArray();
+    }
+
+    /** Sets the minute in which each event's id was counted, or else a negative number. The listeners must be this shard's. */
+    public void findCounted(EventColumns events, int[] minutes) {
+        judge.findCounted(events, minutes);
+    }
+
     public Effects apply(Entry entry) {
+        return apply(entry, true);
+    }
+
+    /** Events of a later day than it must finish are left at {@code retry}. */
+    public Effects applyWithoutNewDays(Entry entry) {
+        return apply(entry, false);
+    }
+
+    /** The last day that it has a table for, or whose rules only it can follow. */
+    private int lastOwnDay() {
+        return standing.rules().stream()
+                .filter(DayRules::needOlderTables)
+                .mapToInt(DayRules::day)
+                .reduce(days.last(), Math::max);
+    }
+
+    private Effects apply(Entry entry, boolean beginsDays) {
         Standing before = standing;
-        standing = before.after(entry);
+        standing = before.after(entry.rules(), entry.timeMillis());
         // Refused events are in the log too, though they leave nothing in a table.
         boolean forgotDay = days.forgetBefore(standing.firstKeptDay()) || before.forgetsDayBy(standing);
         days.follow(standing);
-        // A seal may end a day, whose rules the new standing lacks.
-        outflow.follow(before.rules());
-        Split split = null;
-        if (standing.openMinute() == before.openMinute()) {
-            outflow.passTime(before.timeMillis(), standing.timeMillis());
-            // A seal must not wait for this.
+        boolean seals = standing.openMinute() > before.openMinute();
+        int child = seals && !standing.children().contains(entry.splitChild()) ? entry.splitChild() : 0;
+        outflow.advance(before, standing, child, entry.tag());
+        Split split = child == 0 ? null : splitOff(child);
+        // A seal must not wait for this.
+        if (!seals) {
             tidy();
-        } else if (entry.splitChild() == 0 || standing.children().contains(entry.splitChild())) {
-            outflow.sealThrough(standing.openMinute() - 1, 0, entry.tag());
-        } else {
-            outflow.sealThrough(standing.openMinute() - 1, entry.splitChild(), entry.tag());
-            split = splitOff(entry.splitChild());
         }
-        outflow.follow(standing.rules());
+        int lastDay = beginsDays ? Integer.MAX_VALUE : lastOwnDay();
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
-            verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch) : new Verdicts(batch.count()));
+            verdicts.add(
+                    fence.admit(batch.stamp()) ? judge.judge(standing, batch, lastDay) : new Verdicts(batch.count()));
         }
         return new Effects(verdicts, outflow.drain(), split, forgotDay, judge.takeLackedRoom());
     }
 
     /** The child takes the upper half's listeners. Rows name no listener, so those that wait for a later minute stay. */
     private Split splitOff(int child) {
-        List<HashRange> halves = standing.range().split(2);
-        Standing upper = standing.with(halves.getLast(), List.of());
+        Standing upper = standing.with(standing.range().split(2).getLast(), List.of());
         Outflow empty = new Outflow(genesis, outflow.end().child(child));
         ByteWriter handover = new ByteWriter();
         upper.writeTo(handover);
         empty.writeTo(handover);
         // A try names its shard, so none that was sent to this one can reach the child.
         Image image = new Image(upper, empty, new Fence(), days);
-        standing = standing.with(
-                halves.getFirst(),
-                Stream.concat(standing.children().stream(), Stream.of(child)).toList());
+        standing = standing.withoutChild(child);
         days.narrowTo(standing.range());
         return new Split(child, image, handover.toByteArray());
     }
