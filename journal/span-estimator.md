@@ -48,6 +48,7 @@ Halving the fit's allowed drift, or fitting keys from 3 standard deviations on a
 - **Expecting the key's latest pace after hours of silence** gave a key of the first shift −99 times its raw count when the second shift began. The expectation's own size was part of the test for overruling it.
 - **Fading a span's ratio by its variance** flattened the ratios of every small region, and put its early keys 7% too high. It now fades only where the counted events may be none.
 - **Expecting the sparse tiers to hold some events, most of them late,** mended nothing, and made 4% of a heavy day's quarter hours null.
+- **Keeping a key's earlier counts by its ordinal** gave rows another key's counts once their day was archived, since an archive renumbers. A model that had not written it found that before it was merged. They are now kept by key, and only with their noise.
 - **Sampling the filling events at every third mark** reached all listeners, but its noise hid the repeats of two million.
 
 ## What is left
