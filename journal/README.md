@@ -11,6 +11,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |
 | | [delayed-periods.md](delayed-periods.md) | Telling a late feed from a rise, within the budget |
 | | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |
+| | [span-estimator.md](span-estimator.md) | Scaling each span by its own refused share, in place of the day's halves |
 | | [estimate-intervals.md](estimate-intervals.md) | Tallies that follow a listener all day, intervals, saturation and movers |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
 | | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |

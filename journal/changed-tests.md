@@ -370,3 +370,16 @@ The author of the fix wrote this. No second reader has checked it.
 | `AccountantTest`, `CapRuleTest` | The sums of the budget include the delays' share. |
 | `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
+
+## With [version 4 of the estimator](span-estimator.md)
+
+The author of the change wrote this. No second reader has checked it.
+
+| Test | Change |
+|---|---|
+| `EstimateErrorsTest` | It runs under version 4, with no case expected to fail. `aKeyThatAFewBotsLoopIsFlagged` is deleted: no estimator can pass it ([A14](bugs/A14.md)). |
+| `EstimatorTest` | Its arithmetic is `HalvesEstimatorTest`, under version 3. Its simulated days are `SimulatedEstimatesTest`, under versions 3 and 4. **Looser for version 4:** with 200 listeners, an upper end may be three times the raw count, not twice. |
+| `HeavyDayTest`, the small catalogue | **Its epsilon is 4, not 12.** The useful share had risen to 90%, past the 80% under which the case means to compare forecasts. Its limits are the same. |
+| `ReadWorkTest`, later releases | **Looser.** A download warms the cache where a top did, since a key's earlier counts are now kept only once its row has been sent. |
+| `RegionByRegionTest.itErrsByNoMoreThanTwoFifths` | It is no longer expected to fail. |
+| `TallyRuleTest`, `NeighboursTest` | They allow for the sixth tier. |

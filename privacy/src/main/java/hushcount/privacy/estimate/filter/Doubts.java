@@ -42,6 +42,7 @@ record Doubts(double lowest, double highest, double ceiling, RepeatLosses repeat
 
         double usualDown = hypot(Math.max((1 - lowest) * ratio, timing.down()), ratio - ratio / taste);
         double down = Math.min(ratio, hypot(usualDown, ratio * repeats.shareOnOtherKeys(now)));
+        double likelyDown = Math.min(ratio, hypot(usualDown, ratio * repeats.suspectedOnOtherKeys(now)));
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
         double ownRepeats = repeats.ratioOfKey(before, now);
@@ -70,7 +71,7 @@ record Doubts(double lowest, double highest, double ceiling, RepeatLosses repeat
                 1 - kept,
                 Math.max(1, Math.abs((double) value)),
                 unbounded || repeats.mayHideOn(now),
-                Estimate.mayBeFarOff(value, variance, counted * (repeats.common() ? usualDown : down), upperEnd),
+                Estimate.mayBeFarOff(value, variance, counted * likelyDown, upperEnd),
                 true);
     }
 }

@@ -9,6 +9,7 @@ import static hushcount.privacy.estimate.Belief.square;
  * @param fullCount a key's count if all of the group's listeners had played it up to the cap
  * @param mostRefused the most events that the whole group may have lost
  * @param doubted the share of the refusals in the ratio that may lie on a few keys alone
+ * @param suspected the part of that share which can withhold a value, and not only widen its interval
  * @param leftOut the refusals that the ratio leaves out as those of bots, for each one that it holds
  * @param unplaced the share of all events that was refused on keys which cannot be named
  * @param common most of what is counted lies on keys that their listeners repeat up to the cap. The refused repeats then lie on
@@ -18,7 +19,7 @@ import static hushcount.privacy.estimate.Belief.square;
 record RepeatLosses(
         double fullCount,
         double mostRefused,
-        double doubted,
+        double doubted, double suspected,
         double leftOut,
         double unplaced,
         boolean common,
@@ -44,6 +45,10 @@ record RepeatLosses(
     /** The share of the refusals that may not concern a key with this count. */
     double shareOnOtherKeys(long count) {
         return chanceOfNone(count) * doubted;
+    }
+
+    double suspectedOnOtherKeys(long count) {
+        return chanceOfNone(count) * suspected;
     }
 
     /** Whether such a key may have lost none of the repeats, or a great part of them. */

@@ -25,7 +25,7 @@ final class RepeatReader {
     /** What the want of points explains may be too much by this share of itself, and of the counted events. */
     private static final double EXPLAINED_MARGIN = 0.1;
 
-    /** Where nothing explains the refusals, a few listeners may have had this share of them. The others lose some too. */
+    /** Where no activity is counted, a few listeners could always have had all refusals. At most this share withholds a value. */
     private static final double MOST_OF_FEW = 0.9;
 
     /** Values leave out at most this share of the refusals. Long before that they are withheld. */
@@ -82,12 +82,14 @@ final class RepeatReader {
                 : 0;
         double bots = shareOfBots(minute);
         boolean common = areCommon(minute);
+        double suspected = demand.isKnown(Anchors.through(minute)) ? doubted : Math.min(doubted, MOST_OF_FEW);
         return new RepeatLosses(
                 caps.perKey() * counted(minute) / eventsEach(minute),
                 tallies.events(period.mostCapped(DoubtReader.RULED_OUT) - Math.max(0, forPoints)),
                 Math.max(0, doubted - bots) / (1 - bots),
+ common ? 0 : Math.max(0, suspected - bots) / (1 - bots),
                 bots / (1 - bots),
-                (common ? period.shareOfFew() : doubted) * ratio / (1 + ratio),
+                (common ? period.shareOfFew() : suspected) * ratio / (1 + ratio),
                 common,
                 Math.clamp(caps.perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED));
     }
@@ -108,7 +110,7 @@ final class RepeatReader {
         // Where activity cannot explain refusals, a few listeners may have lost them in loops.
         double ofFew = Math.min(ratio, tallies.mostRatioOfFew(minute));
         if (!demand.isKnown(Anchors.through(minute))) {
-            return Math.min(MOST_OF_FEW, ofFew / (1 + ratio) * (1 + ofPeriod) / ofPeriod);
+            return Math.min(1, ofFew / (1 + ratio) * (1 + ofPeriod) / ofPeriod);
         }
         if (everyone == null) {
             return Math.max(unexplained(MIDNIGHT, minute), unexplained(Anchors.through(since), minute));
