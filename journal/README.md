@@ -27,6 +27,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [bounded-state.md](bounded-state.md) | Flat slots, ids that expire, and a filter against count-min for plays by key |
 | | [judging-once.md](judging-once.md) | The ledger whose leader alone judges: its protocol, the evidence for it, and what remains to do |
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
+| | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
+| | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
 | | [restart-gate.md](restart-gate.md) | Keeping Raft safe when a disk forgets |
 | | [dead-member.md](dead-member.md) | Restarting beside a dead node, without trusting a disk |
@@ -44,6 +46,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
 | | [copies-and-backups.md](copies-and-backups.md) | Telling a copied folder from its original, sealing backups, and restoring settings and tokens |
+| | [rolling-upgrades.md](rolling-upgrades.md) | Levels, finalizing in two steps, maintenance, and what remains |
 | Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |
 | | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |
 | | [command-line.md](command-line.md) | Local clusters, start-up time, and `send` |

@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Roster;
 import java.nio.file.Path;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class Bookmarks {
     public static final String HTTP_PATH = "/v1/ingest/bookmarks";
 
-    private static final int SAVE_BOOKMARKS = 97;
-    private static final int READ_BOOKMARKS = 98;
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int MOST_NAME_CHARS = 64;
 
@@ -62,7 +61,7 @@ public final class Bookmarks {
         this.roster = roster;
         BookmarkFile own = new BookmarkFile(file);
         peers.register(
-                SAVE_BOOKMARKS,
+                PeerMethod.SAVE_BOOKMARKS,
                 request -> CompletableFuture.supplyAsync(
                         () -> {
                             own.add(Json.read(request, BookmarkFile.Entries.class));
@@ -70,7 +69,7 @@ public final class Bookmarks {
                         },
                         env::spawn));
         peers.register(
-                READ_BOOKMARKS,
+                PeerMethod.READ_BOOKMARKS,
                 request -> CompletableFuture.supplyAsync(
                         () -> Json.write(own.of(Json.read(request, String.class))), env::spawn));
     }
@@ -82,7 +81,7 @@ public final class Bookmarks {
                 .map(place -> new BookmarkFile.Entry(place, now))
                 .toList());
         Roster nodes = roster.get();
-        ask(nodes.controller().members(), nodes, SAVE_BOOKMARKS, Json.write(entries));
+        ask(nodes.controller().members(), nodes, PeerMethod.SAVE_BOOKMARKS, Json.write(entries));
     }
 
     /** Asks every node, since the controller may have moved while the reader was stopped. */
@@ -90,7 +89,7 @@ public final class Bookmarks {
         Roster nodes = roster.get();
         List<String> all = nodes.nodes().stream().map(NodeAddress::id).toList();
         List<BookmarkFile.Entry> found = new ArrayList<>();
-        for (byte[] answer : ask(all, nodes, READ_BOOKMARKS, Json.write(reader))) {
+        for (byte[] answer : ask(all, nodes, PeerMethod.READ_BOOKMARKS, Json.write(reader))) {
             found.addAll(Json.read(answer, BookmarkFile.Entries.class).entries());
         }
         return new Places(BookmarkFile.newestOfEach(found).stream()

@@ -1,6 +1,7 @@
 package hushcount.server.node;
 
 import hushcount.env.Environment;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.catalogue.SharedFiles;
@@ -19,12 +20,12 @@ import hushcount.server.control.witness.FoundingPermit;
 import hushcount.server.counter.CounterService;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.identity.Genesis;
-import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.LedgerService;
+import hushcount.server.peer.AddressBook;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DiskGuard;
@@ -37,7 +38,6 @@ import hushcount.server.view.RelayedPeers;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
-import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -62,6 +62,7 @@ public final class Services implements AutoCloseable {
     private final SampledClock wallClock;
     private final DiskProbe diskProbe;
     private final FoundingPermit permit;
+    final FolderLevel folder;
     final RosterKeeper rosters;
     final LastKnownTokens tokens;
 
@@ -77,14 +78,15 @@ public final class Services implements AutoCloseable {
 
     private volatile Optional<List<String>> ownLedgerGroup = Optional.empty();
 
-    /** Starts the services in the order that they depend on each other. See {@link RosterKeeper} for the address book. */
+    /** Starts the services in the order that they depend on each other. */
     public Services(
             Environment env,
+            BooleanSupplier clockIsSynchronized,
             NodeDirectory directory,
             NodeConfig config,
             PublicKey authority,
             Peers peers,
-            BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook,
+            AddressBook addressBook,
             Raft replicas,
             HeapLender heap,
             Optional<LedgerLimits> judgeOnce,
@@ -93,7 +95,7 @@ public final class Services implements AutoCloseable {
         Genesis genesis = config.genesis();
         Path data = directory.data();
         self = config.self().id();
-        DataFolder.claim(data, genesis.clusterId(), self);
+        folder = new FolderLevel(data, config, peers::requireLevel);
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         diskProbe = new DiskProbe(env, data.resolve("probe"));
@@ -105,7 +107,7 @@ public final class Services implements AutoCloseable {
             Peers anyCell = new RelayedPeers(env, peers, rosters::cells);
             DeadNodes.serve(peers, raft);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
-            wallClock = new SampledClock(env, peers);
+            wallClock = new SampledClock(env, clockIsSynchronized, peers);
             link.onChange(this::findOwnLedgerGroup);
             link.onChange(() ->
                     wallClock.forget(node -> rosters.cells().roster().node(node).isEmpty()));
@@ -173,7 +175,7 @@ public final class Services implements AutoCloseable {
         noteTime();
         return new NodeReport(
                 self,
-                Program.VERSION,
+                NodeRelease.on(folder.level()),
                 incompatibleCallers,
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
@@ -232,6 +234,7 @@ public final class Services implements AutoCloseable {
     private Duration noteViewInFolder() throws IOException {
         View view = link.current();
         if (view != null) {
+            folder.follow(view.topology().roster().level());
             permit.spend();
             tokens.save(view.topology().tokens());
         }

@@ -69,6 +69,13 @@ public record Administration(
             case AdminRequest.SetClock(Instant now) -> setClock(now);
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
+            case AdminRequest.RetireCertificates(String node, Instant before) -> retireCertificates(node, before);
+            case AdminRequest.ShowUpgrade() -> unchanged(new Upgrade(state, nodeReports).describe());
+            case AdminRequest.FinalizeUpgrade() -> new Upgrade(state, nodeReports).order();
+            case AdminRequest.BeginMaintenance(List<String> nodes, Duration length) ->
+                new Maintenance(state, nodeReports).begin(nodes, length, nowMillis);
+            case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
+            case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
@@ -135,7 +142,8 @@ public record Administration(
                         next.policy().revokedTokens().contains(order.caller()),
                         next.progress().halted(),
                         backup.renamedIn(next),
-                        backup.returnedIn(next)));
+                        backup.returnedIn(next),
+                        backup.revokedCertificatesIn(next)));
     }
 
     private Decision setClock(Instant now) {
@@ -175,14 +183,12 @@ public record Administration(
             }
         }
         Roster roster = CellPlanner.arrange(
-                        new Roster(
-                                old.roster().version() + 1,
-                                plus(old.roster().nodes(), node),
-                                old.roster().controller(),
-                                old.roster().cells()),
-                        old.ledgers(),
-                        state.policy().settings())
-                .withRemoved(old.roster().removed());
+                old.roster()
+                        .withNodes(
+                                plus(old.roster().nodes(), node), old.roster().controller())
+                        .withVersion(old.roster().version() + 1),
+                old.ledgers(),
+                state.policy().settings());
 
         return new Decision(
                 state.with(old.with(roster)),
@@ -207,6 +213,17 @@ public record Administration(
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
         return new Decision(state.with(old.withMoreDraining(List.of(node))), "drain " + node, Map.of("draining", node));
+    }
+
+    private Decision retireCertificates(String node, Instant before) {
+        Roster roster = state.topology().roster();
+        Map<String, String> answer = Map.of("retired", node);
+        if (roster.node(node).isEmpty()
+                || !before.isAfter(roster.certifiedFrom().getOrDefault(node, Instant.MIN))) {
+            return unchanged(answer);
+        }
+        return new Decision(
+                state.withNext(roster.withCertifiedFrom(node, before)), "retire-certificates " + node, answer);
     }
 
     private Decision giveUp(String node) {
@@ -427,8 +444,11 @@ public record Administration(
         return new Decision(withTokens(kept).with(policy), "revoke-token " + name, Map.of("revoked", name));
     }
 
-    private Decision applyConfig(Settings settings) {
+    private Decision applyConfig(Settings given) {
+        Settings settings;
         try {
+            // A newer release's command names its own rules, which the nodes that may yet go back could not read.
+            settings = given.atMost(state.topology().roster().level().rules());
             settings.checkFor(state.progress().testClockMillis() != 0);
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));

@@ -102,14 +102,7 @@ public final class Planner {
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
         Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
-        Roster arranged = CellPlanner.arrange(
-                        new Roster(
-                                old.roster().version(),
-                                nodes,
-                                controller,
-                                old.roster().cells()),
-                        ledgers,
-                        policy.settings())
+        Roster arranged = CellPlanner.arrange(old.roster().withNodes(nodes, controller), ledgers, policy.settings())
                 .withRemoved(remaining.removed());
         Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
         if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {
@@ -296,6 +289,7 @@ public final class Planner {
 
     private boolean healthy(LedgerShard shard) {
         return !shard.placement().moving()
+                && !nodeReports.isAnyUnderMaintenance()
                 && shard.splitChild() == 0
                 && shard.rescue() == null
                 && nodeReports.isLed(shard)
