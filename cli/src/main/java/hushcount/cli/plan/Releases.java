@@ -1,5 +1,4 @@
 package hushcount.cli.plan;
-import java.util.Arrays;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -14,6 +13,7 @@ import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -94,16 +94,15 @@ final class DoubtReader {
             ceiling = Math.max(ceiling, 1 + unmeasured[i] / (1 + pieces.get(i).ratio()));
         }
         RepeatLosses losses = repeats.between(since, minute, ratio);
-        // Where repeats are common, counts stand still because their keys are full, and the refusals lie on those same keys.
+        // Where repeats are common, counts stand still because their keys are full, and the refusals lie on those same
+        // keys.
         boolean frozen = isFrozen(pieces, day) && !(losses.common() && since == MIDNIGHT);
         return new Doubts(
                 lowest,
                 highest,
                 ceiling,
                 losses,
-                overflow >= MOST_OVERFLOW
-                        || frozen
-                        || (everyone == null ? this : everyone).isUnconfirmed(minute));
+                overflow >= MOST_OVERFLOW || frozen || (everyone == null ? this : everyone).isUnconfirmed(minute));
     }
 
     /**

@@ -19,7 +19,8 @@ import static hushcount.privacy.estimate.Belief.square;
 record RepeatLosses(
         double fullCount,
         double mostRefused,
-        double doubted, double suspected,
+        double doubted,
+        double suspected,
         double leftOut,
         double unplaced,
         boolean common,

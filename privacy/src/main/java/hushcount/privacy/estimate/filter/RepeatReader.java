@@ -87,7 +87,7 @@ final class RepeatReader {
                 caps.perKey() * counted(minute) / eventsEach(minute),
                 tallies.events(period.mostCapped(DoubtReader.RULED_OUT) - Math.max(0, forPoints)),
                 Math.max(0, doubted - bots) / (1 - bots),
- common ? 0 : Math.max(0, suspected - bots) / (1 - bots),
+                common ? 0 : Math.max(0, suspected - bots) / (1 - bots),
                 bots / (1 - bots),
                 (common ? period.shareOfFew() : suspected) * ratio / (1 + ratio),
                 common,

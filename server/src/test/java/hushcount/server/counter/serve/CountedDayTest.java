@@ -184,7 +184,9 @@ class CountedDayTest {
 
     private static List<Row> download(ShardReleases releases, History history, int minute) {
         Scan scan = new Scan(minute, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
-        return releases.get(0, history, scan).scan(scan, history, Catalogue.EMPTY).rows();
+        return releases.get(0, history, scan)
+                .scan(scan, history, Catalogue.EMPTY)
+                .rows();
     }
 
     @Test

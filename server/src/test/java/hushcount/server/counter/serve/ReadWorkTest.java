@@ -56,8 +56,10 @@ class ReadWorkTest {
     void aReadTouchesTheSameRunsWheneverItsKeysWereLastPlayed() throws IOException {
         List<Consumer<History>> reads = List.of(
                 history -> scan(new ShardReleases(1 << 28, HASHER), history, top(LAST)),
-                history ->
-                        scan(new ShardReleases(1 << 28, HASHER), history, new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
+                history -> scan(
+                        new ShardReleases(1 << 28, HASHER),
+                        history,
+                        new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
                 history -> scan(new ShardReleases(1 << 28, HASHER), history, download(LAST)),
                 history -> LookUps.one(history, HASHER, TALLIES.getFirst(), MIDNIGHT + LAST));
         try (Day without = new Day(-1);
