@@ -375,4 +375,4 @@ The author of the fix wrote this. No second reader has checked it.
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
 
 The simulation's disaster `TWO_COPIES_LOST` now counts a node whose archive was damaged earlier among its two victims. A seed had damaged a closed day on one node, unseen, and then emptied the other two, so that all three copies
-were gone and `status` rightly asked for a restore. The seeds and the checks are the same. No second reader has checked this change.
+were gone and `status` rightly asked for a restore. Another did the same to a ledger's snapshot, so the rule holds for any damaged file. The seeds and the checks are the same. No second reader has checked this change.

@@ -36,8 +36,8 @@ final class Cluster {
     /** Those that belong to the cluster now. */
     final List<SimulatedNode> nodes = new ArrayList<>();
 
-    /** A node finds such damage only when it reads that part of the closed day, which may be never. */
-    final Set<SimulatedNode> withDamagedArchives = new HashSet<>();
+    /** A node finds such damage only when it reads that part of an archive or a snapshot, which may be never. */
+    final Set<SimulatedNode> withDamagedFiles = new HashSet<>();
 
     final List<SimulatedNode> everyNode = new ArrayList<>();
 

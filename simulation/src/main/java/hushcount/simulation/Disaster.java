@@ -24,9 +24,9 @@ public enum Disaster {
         @Override
         void strike(Stage stage) throws InterruptedException {
             Cluster cluster = stage.cluster();
-            // Unseen damage on the survivor would make it three copies of a closed day that are lost.
+            // Unseen damage on the survivor would make it three copies of a shard that are lost.
             List<SimulatedNode> victims = stage.shuffled().stream()
-                    .sorted(Comparator.comparing(node -> !cluster.withDamagedArchives.contains(node)))
+                    .sorted(Comparator.comparing(node -> !cluster.withDamagedFiles.contains(node)))
                     .limit(2)
                     .toList();
             View view = awaitSealsInEveryLog(cluster);

@@ -231,9 +231,7 @@ public enum Fault {
             for (int bits = stage.world().random.nextInt(1, 6); bits > 0; bits--) {
                 victim.damageData().ifPresent(file -> {
                     stage.world().note("  " + file + " on " + victim.id());
-                    if (file.endsWith(".archive")) {
-                        stage.cluster().withDamagedArchives.add(victim);
-                    }
+                    stage.cluster().withDamagedFiles.add(victim);
                 });
             }
             stage.world().sleepUpTo(Duration.ofSeconds(8));
