@@ -374,5 +374,18 @@ The author of the fix wrote this. No second reader has checked it.
 | `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
 
+## With [version 4 of the estimator](span-estimator.md)
+
+The author of the change wrote this. No second reader has checked it.
+
+| Test | Change |
+|---|---|
+| `EstimateErrorsTest` | It runs under version 4, with no case expected to fail. `aKeyThatAFewBotsLoopIsFlagged` is deleted: no estimator can pass it ([A14](bugs/A14.md)). |
+| `EstimatorTest` | Its arithmetic is `HalvesEstimatorTest`, under version 3. Its simulated days are `SimulatedEstimatesTest`, under versions 3 and 4. **Looser for version 4:** with 200 listeners, an upper end may be three times the raw count, not twice. |
+| `HeavyDayTest`, the small catalogue | **Its epsilon is 4, not 12.** The useful share had risen to 90%, past the 80% under which the case means to compare forecasts. Its limits are the same. |
+| `ReadWorkTest`, later releases | **Looser.** A download warms the cache where a top did, since a key's earlier counts are now kept only once its row has been sent. |
+| `RegionByRegionTest.itErrsByNoMoreThanTwoFifths` | It is no longer expected to fail. |
+| `TallyRuleTest`, `NeighboursTest` | They allow for the sixth tier. |
+
 The simulation's disaster `TWO_COPIES_LOST` now counts a node whose archive was damaged earlier among its two victims. A seed had damaged a closed day on one node, unseen, and then emptied the other two, so that all three copies
-were gone and `status` rightly asked for a restore. The seeds and the checks are the same. No second reader has checked this change.
+were gone and `status` rightly asked for a restore. Another did the same to a ledger's snapshot, so the rule holds for any damaged file. The seeds and the checks are the same. No second reader has checked this change.
