@@ -370,3 +370,5 @@ The author of the fix wrote this. No second reader has checked it.
 | `AccountantTest`, `CapRuleTest` | The sums of the budget include the delays' share. |
 | `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
+
+Tables and the dashboard now show one figure for each row, so `TerminalRowsTest` was written anew, and the browser tests that read "Published count", `±` or "saturated" now read that figure, its interval and its quality.

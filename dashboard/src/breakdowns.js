@@ -1,8 +1,9 @@
 // The charted track in its largest regions, by type, and so on for every key that starts with the same field.
 import { linkTo } from "./address.js";
+import { answerOf, qualityOf } from "./answers.js";
 import { readRows, urlOf } from "./api.js";
 import { bar, byId, el, fill, keep, showLinks } from "./dom.js";
-import { figureOf, formatMargin, formatNumber } from "./figures.js";
+import { formatNumber, inUnitOf } from "./figures.js";
 import { idOfKey, idOfView, keyOf, labelsOf, nameOfView, subjectOf, viewsOf } from "./keys.js";
 import { listing } from "./scene.js";
 
@@ -19,7 +20,7 @@ export function loadBreakdowns(scene, key) {
     views.map(async (view) => ({
       id: idOfView(view),
       view,
-      rows: await readRows(urlOf("top", listing({ ...scene, view }, ROWS), subject)),
+      rows: (await readRows(urlOf("top", listing({ ...scene, view }, ROWS), subject))).map(inUnitOf(view)),
     })),
   );
 }
@@ -35,6 +36,7 @@ export function showBreakdowns({ privacy }, breakdowns, charted) {
     breakdowns.filter(({ rows }) => rows.length > 0),
     () => el("section", { className: "card" }, el("h3", {}), el("ol", {})),
     (section, { id, view, rows }) => {
+      const largest = Math.max(...rows.map((row) => Number(answerOf(row, "count")?.value)));
       const spanned = [...(charted?.keys() ?? [])].filter((field) => !view.key.includes(field));
       fill(
         /** @type {Element} */ (section.firstElementChild),
@@ -45,16 +47,16 @@ export function showBreakdowns({ privacy }, breakdowns, charted) {
         /** @type {Element} */ (section.lastElementChild),
         rows.map((row) => {
           const key = keyOf(row, view);
-          const count = /** @type {Figure} */ (figureOf(row, "count"));
+          const answer = /** @type {Answer} */ (answerOf(row, "count"));
           return {
             id: idOfKey(key),
             target: () => linkTo({ view: view === privacy ? "" : id }, key),
             current: charted !== undefined && idOfKey(key) === idOfKey(charted),
             content: [
               el("span", { className: "subject" }, ...labelsOf(key).slice(1)),
-              bar(count.value / Number(rows[0]?.count)),
-              el("span", { className: "amount" }, formatNumber(count.value)),
-              el("span", { className: "margin" }, formatMargin(count)),
+              bar(answer.value / largest),
+              el("span", { className: "amount" }, formatNumber(answer.value)),
+              el("span", { className: "margin" }, el("span", {}, answer.interval), qualityOf(answer)),
             ],
           };
         }),

@@ -42,11 +42,11 @@ export function showBudget({ privacy, view }, spent) {
     part(`A budget of ε = ${rounded(epsilon)} a day`, promise + overDays + gap),
     part(
       `Noise of up to ± ${formatNumber(Z_95 * view.max_stddev)}`,
-      "Each count has random noise added. 95 times in 100, the count after caps is within the ± beside it. Asking again gives the same number and costs no budget.",
+      "Each count has random noise added. 95 times in 100, the true figure lies in the interval beside it. Asking again gives the same number and costs no budget.",
     ),
     part(
       `Caps on each listener`,
-      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly}${first} Events past the caps are not in a count; an estimate adds them back.`,
+      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly}${first} Figures add the events past the caps back, wherever those can be estimated.`,
     ),
     part(
       `Listed from about ${formatNumber(view.min_threshold)}`,

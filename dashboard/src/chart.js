@@ -1,5 +1,6 @@
+import { qualityOf } from "./answers.js";
 import { byId, el, fill, say } from "./dom.js";
-import { formatMargin, formatNumber, formatRange, standsClear } from "./figures.js";
+import { formatNumber, standsClear } from "./figures.js";
 import { BAR_REACH_MINUTES, columnsOf, isMidHour } from "./columns.js";
 import { DAY, formatClock, HOUR } from "./time.js";
 import uPlot from "./uPlot.esm.js";
@@ -66,7 +67,7 @@ function createPlot() {
         line({ stroke: ink("ink-yesterday"), width: 1.5 }),
         line({ stroke: "transparent" }),
         line({ stroke: "transparent" }),
-        line({ stroke: ink("ink-estimate"), width: 1.5, dash: [5, 4] }),
+        line({ fill: ink("ink-delayed"), width: 0 }),
         line({ stroke: ink("ink-count"), width: 1.75 }),
       ],
       bands: [{ series: [4, 5], fill: () => (bars ? "transparent" : ink("ink-band")()) }],
@@ -125,7 +126,7 @@ function outlineUnfinished(chart) {
  * Whether an hour had events, but has no estimate to draw beside the others'.
  * @param {Point} point
  */
-const isGap = ({ today, count }) => bars && !today && count !== undefined && standsClear(count);
+const isGap = ({ today, answer }) => bars && !today && answer !== undefined && answer.quality !== "noise";
 
 /**
  * A gap is shaded from top to bottom, so that it passes neither for a bar nor for an empty hour.
@@ -152,8 +153,8 @@ function leastHeight() {
 
 /** @returns {[number, number]} the whole hours that have data, or the whole day if none has */
 function minuteRange() {
-  const first = points.findIndex((point) => point.count ?? point.yesterday);
-  const last = points.findLastIndex((point) => point.count ?? point.yesterday);
+  const first = points.findIndex((point) => point.answer ?? point.yesterday);
+  const last = points.findLastIndex((point) => point.answer ?? point.yesterday);
   return first < 0 ? [0, DAY] : [first - (first % HOUR), last - (last % HOUR) + HOUR];
 }
 
@@ -166,7 +167,7 @@ function moveCursor(chart, event) {
   if (step === undefined) return;
   event.preventDefault();
   const [first, end] = minuteRange();
-  const from = chart.cursor.idx ?? points.findLastIndex((point) => point.count) - (Math.abs(step) < DAY ? step : 0);
+  const from = chart.cursor.idx ?? points.findLastIndex((point) => point.answer) - (Math.abs(step) < DAY ? step : 0);
   chart.setCursor({ left: chart.valToPos(Math.max(first, Math.min(end - 1, from + step)), "x"), top: 0 });
 }
 
@@ -177,14 +178,12 @@ function showReadout({ cursor, over }) {
   if (!point) return fill(readout);
   /** @type {(name: string, value: string) => Node} */
   const entry = (name, value) => el("p", {}, `${name} `, el("b", {}, value));
-  const { label, count, unfinished, estimate, yesterdayText } = point;
+  const { label, answer, unfinished, yesterdayText } = point;
   fill(
     readout,
     el("p", {}, `${label} UTC`),
-    count && entry(unfinished ? "So far" : "Published", `${formatNumber(count.value)} ${formatMargin(count)}`),
-    count && !standsClear(count) && el("p", { className: "unclear" }, "Cannot be told from zero"),
-    estimate &&
-      entry("Estimate", `${estimate.withheld ? "Unknown" : formatNumber(estimate.value)} (${formatRange(estimate)})`),
+    answer && entry(unfinished ? "So far" : "Total", formatNumber(answer.value)),
+    answer && el("p", {}, `${answer.interval} `, qualityOf(answer)),
     yesterdayText !== undefined && entry("Day before", yesterdayText),
   );
   const left = over.offsetLeft + (cursor.left ?? 0);
@@ -194,25 +193,21 @@ function showReadout({ cursor, over }) {
 
 /**
  * @param {Point[]} dayPoints one for each minute of the day
- * @param {{hourly: boolean, estimated: boolean}} kind `estimated` if the bars are of estimates
+ * @param {boolean} hourly
  */
-export function showChart(dayPoints, { hourly, estimated }) {
+export function showChart(dayPoints, hourly) {
   points = dayPoints;
   bars = hourly;
   byId("legend").classList.toggle("bars", hourly);
-  say("legend-bar", estimated ? "Estimate before caps" : "Published count, after caps");
-  say(
-    "legend-grey",
-    estimated && points.some(({ today, estimate }) => today && estimate?.saturated)
-      ? "Saturated, or cannot be told from zero"
-      : "Cannot be told from zero",
-  );
-  byId("legend-estimate").hidden = hourly || points.every((point) => !point.estimate);
+  const quantity = points.some(({ today }) => today && "refusedShare" in today)
+    ? "Estimated events"
+    : "Count after caps";
+  say("legend-line", quantity);
+  say("legend-bar", quantity);
+  byId("legend-delayed").hidden = points.every(({ answer }) => answer?.quality !== "delayed");
   byId("legend-gap").hidden = !points.some(isGap);
   byId("legend-unfinished").hidden = points.every((point) => !point.unfinished);
   byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);
-  const estimatedBefore = points.some(({ yesterday }) => yesterday && "saturated" in yesterday);
-  say("legend-before", estimatedBefore ? "Day before, estimated" : "Day before");
   plot ??= createPlot();
   plot.setData(columnsOf(points, hourly));
 }

@@ -1,5 +1,5 @@
 // Lays a day's points out as the chart's columns. uPlot joins a line across undefined, and breaks it at null.
-import { standsClear } from "./figures.js";
+import { standsClear, Z_95 } from "./figures.js";
 import { HOUR } from "./time.js";
 
 /** With more minutes than this, a line through every one would be a blur that hides its band. */
@@ -16,7 +16,7 @@ export const isMidHour = (minute) => minute % HOUR === HOUR / 2;
  * @param {Point[]} points one for each minute of the day
  * @param {boolean} hourly
  * @returns {[number[], ...(number | null | undefined)[][]]} minutes; the grey and the tinted area; the day before; the
- *   interval's two ends; the estimate; the count
+ *   interval's two ends; delayed hours; today's line
  */
 export function columnsOf(points, hourly) {
   const newest = points.findLastIndex((point) => point.today);
@@ -28,13 +28,13 @@ export function columnsOf(points, hourly) {
   const curve = (pick) => through(pick, (minute) => (minute + 1) % stride === 0 || minute === newest);
   /** @param {number} minute */
   const inBar = (minute) => Math.abs((minute % HOUR) - HOUR / 2) <= BAR_REACH_MINUTES;
-  /** @param {boolean} clear */
-  const bars = (clear) =>
-    points.map(({ today, unfinished }, minute) =>
-      today && !unfinished && inBar(minute) && (standsClear(today) && today.high < Infinity) === clear
-        ? Math.max(0, today.value)
-        : null,
-    );
+  /** @param {"grey" | "tinted" | "delayed"} wanted */
+  const bars = (wanted) =>
+    points.map(({ today, answer, unfinished }, minute) => {
+      if (!today || unfinished || !inBar(minute)) return null;
+      const kind = answer?.quality === "delayed" ? "delayed" : standsClear(today) ? "tinted" : "grey";
+      return kind === wanted ? Math.max(0, today.value) : null;
+    });
   /** @param {Point} point */
   const whiskered = ({ today }) => (today && standsClear(today) ? today : undefined);
   /** @param {Pick} pick */
@@ -42,22 +42,22 @@ export function columnsOf(points, hourly) {
   return hourly
     ? [
         [...points.keys()],
-        bars(false),
-        bars(true),
+        bars("grey"),
+        bars("tinted"),
         points.map(({ yesterday }, minute) => (yesterday && inBar(minute) ? Math.max(0, yesterday.value) : null)),
-        middles((point) => (point.today?.high === Infinity ? point.today.value : whiskered(point)?.high)),
+        middles((point) => whiskered(point)?.high),
         middles((point) => whiskered(point)?.low),
-        points.map(() => null),
+        bars("delayed"),
         points.map(() => null),
       ]
     : [
         [...points.keys()],
-        curve(({ today }) => today && today.high - today.value),
+        curve(({ today }) => today && Z_95 * today.stddev),
         curve(({ today }) => today?.value),
         curve(({ yesterday }) => yesterday?.value),
         curve(({ today }) => today?.high),
         curve(({ today }) => today?.low),
-        curve(({ estimate }) => (estimate?.withheld ? undefined : estimate?.value)),
+        points.map(() => null),
         curve(({ today }) => today?.value),
       ];
 }

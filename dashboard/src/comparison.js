@@ -1,57 +1,50 @@
 // Sets a day against the one before it.
-import {
-  estimateOf,
-  figureOf,
-  formatMargin,
-  formatNumber,
-  formatRange,
-  LEAST_SHARE,
-  standsClear,
-  Z_95,
-} from "./figures.js";
+import { estimateOf, figureOf, formatNumber, isSaturated, LEAST_SHARE, standsClear, Z_95 } from "./figures.js";
 import { DAY, formatLength, formatMinute } from "./time.js";
 
 /** A percentage of a smaller count would be mostly noise. */
 const FIRM_BASE_STDDEVS = 5;
 
 /**
- * The options of a look-up of the same minute a day earlier. Its rows tell how much of that day has no release.
+ * The options of a look-up from midnight to this minute. Its rows tell how much of that time has no release, or was delayed.
  * @param {number} minute
  */
-export const sameTimeYesterday = (minute) => ({ minute: formatMinute(minute - DAY), since: `${(minute % DAY) + 1}m` });
+export const dayUpTo = (minute) => ({ minute: formatMinute(minute), since: `${(minute % DAY) + 1}m` });
 
 /**
  * The figure of the day before that is set against today's, and how it reads.
- * @param {Row | undefined} today
  * @param {Row | undefined} before
  * @param {"count" | "change"} column
+ * @param {boolean} estimated whether today's is an estimate
  * @returns {{comparable: Figure | undefined, text: string, flaw: string} | undefined}
  */
-export function dayBefore(today, before, column) {
-  const estimate = estimateOf(today, "count") && estimateOf(before, column);
-  const figure = estimate ?? figureOf(before, column);
-  if (!figure) return undefined;
+export function dayBefore(before, column, estimated) {
+  const count = figureOf(before, column);
+  if (!count) return undefined;
+  const figure = estimated ? estimateOf(before, column) : count;
   const missing = before?.missing_minutes;
-  const amount = formatNumber(figure.value);
+  const flaw = missing
+    ? `, without ${formatLength(missing)} that have no release`
+    : before?.delayed
+      ? ", when its feed was delayed"
+      : "";
+  const afterCaps = !figure || (!estimated && (estimateOf(before, column) || isSaturated(before, column)));
   return {
-    comparable: missing || estimate?.saturated ? undefined : figure,
-    text: !estimate
-      ? `${amount} ${formatMargin(figure)}`
-      : estimate.saturated
-        ? formatRange(estimate)
-        : `est. ${amount}`,
-    flaw: missing ? `, without ${formatLength(missing)} that have no release` : "",
+    comparable: flaw ? undefined : figure,
+    text: formatNumber((figure ?? count).value) + (afterCaps ? " after caps" : ""),
+    flaw,
   };
 }
 
 /**
  * Two days' running totals. The caps may refuse more on one of them, so estimates are compared where both have them.
- * There is no comparison with a saturated estimate, or with a day that began late.
+ * There is no comparison with a saturated estimate, with a day that began late, or while either feed was behind.
  * @param {Row | undefined} today
  * @param {Row | undefined} before
  */
 export function compareDays(today, before) {
-  if (before?.missing_minutes) return undefined;
+  if (before?.missing_minutes || [today, before].some((row) => row?.delayed || isSaturated(row, "count")))
+    return undefined;
   const [now, then] = [today, before].map((row) => estimateOf(row, "count"));
   if (now && then) {
     // A key's bias grows with the refused share, so it cancels between days that refuse alike.
@@ -59,7 +52,7 @@ export function compareDays(today, before) {
     const unshared = Math.abs(now.refusedShare - then.refusedShare) / Math.max(LEAST_SHARE, more.refusedShare);
     // The upper end also allows for a share that a small audience cannot measure, which would scale both days.
     const bias = unshared * (more.value - more.low);
-    return now.saturated || then.saturated ? undefined : compare(now, then, bias);
+    return compare(now, then, bias);
   }
   const [counted, countedBefore] = [today, before].map((row) => figureOf(row, "count"));
   return counted && countedBefore && compare(counted, countedBefore, 0);

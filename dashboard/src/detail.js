@@ -1,14 +1,17 @@
 import { choice } from "./address.js";
+import { answerOf, isDoubtful, qualityOf } from "./answers.js";
 import { ifAbsent, read, readRows, urlOf } from "./api.js";
-import { detailOf, detailsOf } from "./catalogue.js";
+import { detailOf, groupsAmong } from "./catalogue.js";
 import { showChart } from "./chart.js";
-import { compareDays, dayBefore, sameTimeYesterday } from "./comparison.js";
-import { byId, DIRECTION_CONTROLS, el, fill, say } from "./dom.js";
-import { estimateOf, figureOf, formatChange, formatMargin, formatNumber, formatRange, standsClear } from "./figures.js";
-import { isWhole, labelsOf, nameOfView } from "./keys.js";
+import { compareDays, dayBefore, dayUpTo } from "./comparison.js";
+import { byId, DIRECTION_CONTROLS, el, fill, say, showLinks } from "./dom.js";
+import { estimateOf, figureOf, formatChange, formatNumber, inUnitOf, isSaturated, standsClear } from "./figures.js";
+import { isWhole, labelsOf, nameOfView, subjectOf } from "./keys.js";
+import { pointsOf } from "./points.js";
 import { countryOf } from "./places.js";
+import { linkToProfile } from "./profile.js";
 import { valuesIn } from "./spelling.js";
-import { DAY, formatClock, formatDay, formatLength, formatMinute, HOUR, midnightBefore, parseMinute } from "./time.js";
+import { DAY, formatDay, formatLength, formatMinute, HOUR, midnightBefore } from "./time.js";
 
 const kind = choice("chart", "charts", [
   { value: "", label: "Running total" },
@@ -41,16 +44,17 @@ export async function loadDetail(scene, key) {
   const hourly = isHourly(scene);
   if (!isWhole(key, view)) return { key, hourly, today: [], yesterday: [] };
   /** @param {number} last */
-  const seriesUpTo = (last) => readRows(seriesUrl(scene, last, key));
+  const seriesUpTo = async (last) => (await readRows(seriesUrl(scene, last, key))).map(inUnitOf(view));
   /** @type {(options: Record<string, string>) => Promise<Row | undefined>} */
-  const lookUp = (options) => read(urlOf("counts", options, key)).catch(ifAbsent);
-  const [today, yesterday, sameTime, lastHour] = await Promise.all([
+  const lookUp = (options) => read(urlOf("counts", options, key)).then(inUnitOf(view), ifAbsent);
+  const [today, yesterday, soFar, sameTime, lastHour] = await Promise.all([
     seriesUpTo(minute),
     hasDayBefore ? seriesUpTo(midnightBefore(minute) - 1).catch(ifAbsent) : undefined,
-    hasDayBefore ? lookUp(sameTimeYesterday(minute)) : undefined,
+    lookUp(dayUpTo(minute)),
+    hasDayBefore ? lookUp(dayUpTo(minute - DAY)) : undefined,
     lookUp({ minute: formatMinute(minute), since: "1h" }),
   ]);
-  return { key, hourly, today, yesterday: yesterday ?? [], sameTime, lastHour };
+  return { key, hourly, today, yesterday: yesterday ?? [], soFar, sameTime, lastHour };
 }
 
 /** @typedef {Awaited<ReturnType<typeof loadDetail>>} Detail */
@@ -76,18 +80,46 @@ export function showDetail(scene, detail, largestRows) {
   const [subject, ...others] = labelsOf(detail.key, detailOf(scene, newest, "title"));
   const worldwide = nameOfView(scene.view, scene.privacy) === "Worldwide";
   fill(byId("key-name"), subject, ...others, worldwide && el("span", {}, "Worldwide"));
-  fill(byId("key-details"), ...detailsOf(scene, newest, ["artist", "album", "label", "released"]));
+  showProfileLinks(scene, detail.key, newest);
   say("exact-key", [...detail.key].map(([field, value]) => `${field} = ${quoted(value)}`).join(", "));
-  const count = figureOf(newest, "count");
   say("caveat", caveatsFor(scene, detail, largestRows).filter(Boolean).join(" "));
-  fill(byId("figures"), ...(count ? tiles(count, detail) : []));
-  const estimated = detail.hourly && hasHourlyEstimates(detail.today);
-  showChart(pointsOf(detail, estimated), { hourly: detail.hourly, estimated });
+  fill(byId("figures"), ...tiles(scene, detail));
+  showChart(pointsOf(detail), detail.hourly);
   if (toReveal && scene.chosen) {
     const tall = byId("detail").offsetHeight > innerHeight;
     byId("detail").scrollIntoView({ block: tall ? "start" : "nearest" });
   }
   toReveal = false;
+}
+
+/**
+ * The key's artists, album and label, and the track itself, each leading to its page.
+ * @param {Scene} scene
+ * @param {Key} key
+ * @param {Row | undefined} row
+ */
+function showProfileLinks(scene, key, row) {
+  const subject = subjectOf(scene.view);
+  const released = detailOf(scene, row, "released");
+  const groups = groupsAmong(scene.columns).flatMap((page) =>
+    (page === "artist" ? detailOf(scene, row, page).split("; ") : [detailOf(scene, row, page)])
+      .filter(Boolean)
+      .map((name) => ({ page, name, label: name })),
+  );
+  const own = {
+    page: subject,
+    name: String(key.get(subject)),
+    label: `${released && `Released ${released} · `}Over several days →`,
+  };
+  showLinks(
+    byId("key-details"),
+    [...groups, own].map(({ page, name, label }) => ({
+      id: `${page} ${name}`,
+      target: () => linkToProfile(page, name),
+      current: false,
+      content: [el("bdi", { title: `The page of this ${page}` }, label)],
+    })),
+  );
 }
 
 /** @param {string} value */
@@ -99,7 +131,7 @@ const quoted = (value) =>
  * @param {Detail} detail
  * @param {Row[]} largestRows
  */
-function caveatsFor({ view }, { key, today, yesterday, hourly }, largestRows) {
+function caveatsFor({ view }, { key, today, yesterday, soFar, lastHour, hourly }, largestRows) {
   const open = view.key.filter((field) => !key.has(field)).join(" and ");
   if (open) return [`Not listed in any ${open}. Choose one, or look up an exact key.`];
   const newest = today.at(-1);
@@ -110,15 +142,18 @@ function caveatsFor({ view }, { key, today, yesterday, hourly }, largestRows) {
   if (!count)
     return [restarted || "Not listed. This cluster publishes counts only for keys that are large enough to be listed."];
   const most = formatNumber(Math.max(count.high, count.high - count.value));
-  const saturated = newest?.saturated || (hourly && today.some((row) => row.change_saturated));
   return [
     !standsClear(count) &&
       `Cannot be told from zero. Noise alone could give this count: after caps, it may be anything from 0 to about ${most}.`,
     !newest?.listed &&
       (restarted ||
         `This key is not listed. One that nobody played reads as noise too, which is now and then above zero: check its spelling.${otherSpellings(key, largestRows)}`),
-    saturated &&
-      "The events before caps cannot be told here: the caps may have refused most, or there are too few to measure how many. Saturated estimates are guesses, or are left out.",
+    newest?.unconfirmed && "It is listed only because its name was public already. Perhaps nobody has played it.",
+    isSaturated(newest, "count") &&
+      standsClear(count) &&
+      "This is the count after caps. They may have refused most events, or there are too few to measure how many.",
+    [soFar, lastHour, ...(hourly ? today : [])].some((row) => row?.delayed) &&
+      "The feed was delayed: many events count in a later period than their own. A rise or fall there may be the feed's.",
   ];
 }
 
@@ -138,107 +173,37 @@ const otherSpellings = (key, largestRows) =>
     .join("");
 
 /**
- * @param {Figure} count
+ * @param {Scene} scene
  * @param {Detail} detail
  */
-function tiles(count, { today, sameTime, lastHour }) {
-  const estimate = estimateOf(today.at(-1), "count");
-  const comparison = compareDays(today.at(-1), sameTime);
-  const before = dayBefore(today.at(-1), sameTime, "count");
-  const tone = standsClear(count) ? "" : "muted";
+function tiles({ view }, { soFar, sameTime, lastHour }) {
+  const total = answerOf(soFar, "count");
+  if (!total) return [];
+  const hour = answerOf(lastHour, "change");
+  const missing = lastHour?.missing_minutes;
+  const comparison = compareDays(soFar, sameTime);
+  const before = dayBefore(sameTime, "count", Boolean(estimateOf(soFar, "count")));
+  /** @type {(name: string, answer: Answer, format: (value: number) => string) => Node} */
+  const answerTile = (name, answer, format) =>
+    tile(name, format(answer.value), isDoubtful(answer) ? "muted" : "", `${answer.interval} `, qualityOf(answer));
   return [
-    tile("Published count", formatNumber(count.value), `${formatMargin(count)}, after caps`, tone),
-    estimate &&
-      tile(
-        "Estimate before caps",
-        estimate.withheld ? "Unknown" : formatNumber(estimate.value),
-        formatRange(estimate) + (estimate.withheld ? "" : `; ${formatNumber(100 * estimate.refusedShare)}% refused`),
-        estimate.saturated ? "muted" : tone,
-      ),
-    lastHour && lastHourTile(lastHour),
+    answerTile(`${view.caps.per_key === 1 ? "Listeners" : "Events"} in the day`, total, formatNumber),
+    hour && answerTile(missing ? `Last ${formatLength(HOUR - missing)} published` : "Last hour", hour, formatChange),
     before &&
       tile(
         "Against the day before",
         comparison?.text ?? "Not comparable",
-        `${before.text} at this time${before.flaw}`,
         comparison?.trend ?? "flat",
+        `${before.text} at this time${before.flaw}`,
       ),
   ];
-}
-
-/** @param {Row} row */
-function lastHourTile(row) {
-  const estimate = estimateOf(row, "change");
-  const figure = estimate ?? figureOf(row, "change");
-  if (!figure) return undefined;
-  const name = row.missing_minutes ? `Last ${formatLength(HOUR - row.missing_minutes)} published` : "Last hour";
-  const clear = standsClear(figure) && !estimate?.saturated;
-  const note = estimate
-    ? `${estimate.withheld ? "after caps" : "estimated"}, ${formatRange(estimate)}`
-    : formatMargin(figure) + (clear ? "" : ", may be zero");
-  return tile(name, formatChange(figure.value), note, clear ? "" : "muted");
 }
 
 /**
  * @param {string} name
  * @param {string} value
- * @param {string} note
  * @param {string} tone
+ * @param {import("./dom.js").Child[]} note
  */
-const tile = (name, value, note, tone) =>
-  el("div", {}, el("dt", {}, name), el("dd", { className: `value ${tone}` }, value), el("dd", {}, note));
-
-/**
- * All bars show one quantity. The caps refuse more as the day goes on, so bars of counts would show a steady track fading. They are
- * drawn only if most hours that stand clear of zero have no estimate.
- * @param {Row[]} hours
- */
-function hasHourlyEstimates(hours) {
-  const clear = hours.filter((row) => Number(row.change_low) > 0);
-  const judged = clear.length > 0 ? clear : hours;
-  return 2 * judged.filter((row) => typeof row.change_estimate === "number").length >= Math.max(1, judged.length);
-}
-
-/**
- * A point for each minute of the day. An hour's row fills all of its minutes.
- * @param {Detail} detail
- * @param {boolean} estimated whether the bars are of estimates
- */
-function pointsOf({ hourly, today, yesterday }, estimated) {
-  const length = hourly ? HOUR : 1;
-  /** @type {Point[]} */
-  const points = Array.from({ length: DAY }, (_, minute) => {
-    const start = minute - (minute % length);
-    return { label: `${hourly ? formatClock(start) : "00:00"} through ${formatClock(start + length - 1)}` };
-  });
-  /** @type {(rows: Row[], valuesOf: (row: Row) => Partial<Point>) => void} */
-  const spread = (rows, valuesOf) =>
-    rows.forEach((row) => {
-      const last = parseMinute(row.minute) % DAY;
-      const start = last - (last % length);
-      const values = valuesOf(row);
-      points.slice(start, start + length).forEach((point) => Object.assign(point, values));
-    });
-  const column = hourly ? "change" : "count";
-  /** @param {Row} row */
-  const drawn = (row) => {
-    const figure = estimated ? estimateOf(row, column) : figureOf(row, column);
-    return figure && "withheld" in figure && figure.withheld ? undefined : figure;
-  };
-  spread(today, (row) => ({
-    today: drawn(row),
-    count: figureOf(row, column),
-    estimate: estimateOf(row, column),
-    unfinished: Boolean(row.missing_minutes),
-  }));
-  // Every running total lacks the minutes before its day's first release.
-  const beganLate = !hourly && yesterday[0] && { missing_minutes: parseMinute(yesterday[0].minute) % DAY };
-  spread(yesterday, (row) => {
-    const before = dayBefore(hourly && !estimated ? undefined : today.at(-1), { ...row, ...beganLate }, column);
-    return {
-      yesterday: hourly && !drawn(row) ? undefined : before?.comparable,
-      yesterdayText: before && before.text + before.flaw,
-    };
-  });
-  return points;
-}
+const tile = (name, value, tone, ...note) =>
+  el("div", {}, el("dt", {}, name), el("dd", { className: `value ${tone}` }, value), el("dd", {}, ...note));

@@ -9,9 +9,6 @@ export const formatNumber = (value) => Math.round(value).toLocaleString("en").re
 export const formatChange = (value) => (value > 0 ? "+" : "") + formatNumber(value);
 
 /** @param {Figure} figure */
-export const formatMargin = (figure) => `± ${formatNumber(figure.high - figure.value)}`;
-
-/** @param {Figure} figure */
 export const standsClear = (figure) => figure.low > 0;
 
 /**
@@ -27,35 +24,37 @@ export function figureOf(row, column) {
   return typeof value === "number" ? /** @type {Figure} */ ({ value, stddev, low, high }) : undefined;
 }
 
+/** @type {(row: Row | undefined, column: "count" | "change", name: string) => unknown} */
+const beside = (row, column, name) => row?.[column === "change" ? `change_${name}` : name];
+
+/**
+ * Whether the caps may have refused so much that the events before them cannot be told.
+ * @type {(row: Row | undefined, column: "count" | "change") => boolean}
+ */
+export const isSaturated = (row, column) => beside(row, column, "saturated") === true;
+
 /**
  * @param {Row | undefined} row
  * @param {"count" | "change"} column
- * @returns {Estimate | undefined} none on a day without estimates
+ * @returns {Estimate | undefined} none on a day without estimates, or if it is saturated
  */
 export function estimateOf(row, column) {
   const counted = figureOf(row, column);
-  const [value, low, high, refused, saturated] = [
-    "estimate",
-    "estimate_low",
-    "estimate_high",
-    "refused_percent",
-    "saturated",
-  ].map((name) => row?.[column === "change" ? `change_${name}` : name]);
-  if (!counted || typeof saturated !== "boolean") return undefined;
-  if (typeof value !== "number") return { ...counted, high: Infinity, refusedShare: NaN, saturated, withheld: true };
+  const [value, low, high, refused] = ["estimate", "estimate_low", "estimate_high", "refused_percent"].map((name) =>
+    beside(row, column, name),
+  );
+  if (!counted || typeof value !== "number" || isSaturated(row, column)) return undefined;
   const refusedShare = Number(refused) / 100;
   const stddev = counted.stddev / Math.max(LEAST_SHARE, 1 - refusedShare);
-  return /** @type {Estimate} */ ({
-    value,
-    stddev,
-    low,
-    high: high ?? Infinity,
-    refusedShare,
-    saturated,
-    withheld: false,
-  });
+  return /** @type {Estimate} */ ({ value, stddev, low, high, refusedShare });
 }
 
-/** @param {Estimate} estimate */
-export const formatRange = ({ low, high, saturated }) =>
-  saturated ? `saturated: ${formatNumber(Math.max(0, low))} or more` : `${formatNumber(low)} to ${formatNumber(high)}`;
+/**
+ * Where a key counts each listener once, that count is the answer. Its estimate is of events, which is another question.
+ * @param {View} view
+ * @returns {(row: Row) => Row}
+ */
+export const inUnitOf = (view) => (row) =>
+  view.caps.per_key === 1
+    ? { ...row, estimate: null, saturated: null, change_estimate: null, change_saturated: null }
+    : row;

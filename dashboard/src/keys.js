@@ -3,7 +3,7 @@ import { el } from "./dom.js";
 import { isPlaceField, nameOfValue } from "./places.js";
 
 const COLUMNS =
-  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed)$/;
+  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed|delayed(_as_of)?|unconfirmed)$/;
 
 /** @param {Privacy} privacy */
 export const viewsOf = (privacy) => [privacy, ...privacy.rollups];
@@ -63,8 +63,7 @@ export const labelsOf = (key, title) =>
 
 /** @param {View} view */
 export function whatIsCounted({ key, caps }) {
-  if (caps.per_key === 1)
-    return `Counts listeners, each once a day for a ${key.join(" and ")}. Estimates are of events.`;
+  if (caps.per_key === 1) return `Counts listeners, each once a day for a ${key.join(" and ")}.`;
   return key.includes("type")
     ? "Counts events of each type."
     : "Counts events of every type that was sent, such as plays, skips and saves.";

@@ -9,11 +9,14 @@ import { aim, byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
 import { showLookUp, watchLookUp } from "./lookup.js";
+import { kindOfProfile, loadProfile } from "./profile.js";
+import { showProfile, watchProfile } from "./profile-view.js";
 import { keyToChart, loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
 import { refuseToken, token, watchSession } from "./session.js";
 import { watchTheme } from "./theme.js";
 import { loadLargestRows, showDay, showToolbar, watchToolbar } from "./toolbar.js";
+import { repaintTrends } from "./trends.js";
 
 const POLL_MILLIS = 1000;
 
@@ -28,26 +31,43 @@ let newestLoad = 0;
  */
 async function answer(question, isWanted) {
   const scene = await loadScene(question);
-  const [entries, largestRows, spent] = await Promise.all([
-    loadRanking(scene),
+  const kind = kindOfProfile(scene);
+  const [show, largestRows, spent] = await Promise.all([
+    kind ? loadProfilePage(scene, kind) : loadRankingPage(scene),
     loadLargestRows(scene),
     loadSpent(scene),
   ]);
+  if (!isWanted()) return;
+  byId("counts").hidden = false;
+  byId("counts").className = kind ? "profile" : "";
+  showToolbar(scene, largestRows);
+  show(largestRows);
+  showBudget(scene, spent);
+  shown = question;
+}
+
+/** @typedef {Promise<(largestRows: Row[]) => void>} Drawing */
+
+/** @type {(scene: Scene, kind: string) => Drawing} */
+async function loadProfilePage(scene, kind) {
+  const profile = await loadProfile(scene, kind);
+  return (largestRows) => showProfile(profile, largestRows);
+}
+
+/** @type {(scene: Scene) => Drawing} */
+async function loadRankingPage(scene) {
+  const entries = await loadRanking(scene);
   const charted = await keyToChart(scene, entries);
   const [detail, breakdowns] = charted
     ? await Promise.all([loadDetail(scene, charted), loadBreakdowns(scene, charted)])
     : [];
-  if (!isWanted()) return;
-  byId("counts").hidden = false;
-  byId("counts").classList.remove("unanswered");
-  showToolbar(scene, largestRows);
-  showLookUp(scene, largestRows);
-  showRanking(scene, entries, charted);
-  showDetail(scene, detail, largestRows);
-  showBreakdowns(scene, breakdowns ?? [], charted);
-  showDownloads(scene, charted);
-  showBudget(scene, spent);
-  shown = question;
+  return (largestRows) => {
+    showLookUp(scene, largestRows);
+    showRanking(scene, entries, charted);
+    showDetail(scene, detail, largestRows);
+    showBreakdowns(scene, breakdowns ?? [], charted);
+    showDownloads(scene, charted);
+  };
 }
 
 async function refresh() {
@@ -89,7 +109,9 @@ function report(error) {
     // The address itself is at fault.
     hideCounts();
     if (!byId("problem").textContent.startsWith(message)) {
-      const back = aim(el("a", {}, "Back to the latest counts"), () => linkTo({ day: "", search: "" }, new Map()));
+      const back = aim(el("a", {}, "Back to the latest counts"), () =>
+        linkTo({ day: "", search: "", page: "", name: "", with: "", from: "", to: "", zone: "" }, new Map()),
+      );
       back.addEventListener("click", () => byId("search").focus());
       fill(byId("problem"), `${message} `, back);
     }
@@ -110,7 +132,11 @@ async function poll() {
   }
 }
 
-watchTheme(repaintChart);
+watchTheme(() => {
+  repaintChart();
+  repaintTrends();
+});
+watchProfile();
 watchSession();
 watchToolbar();
 watchDownloads();

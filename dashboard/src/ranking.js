@@ -1,9 +1,10 @@
 import { choice, linkTo } from "./address.js";
+import { answerOf, isDoubtful, qualityOf } from "./answers.js";
 import { ifAbsent, readRows, urlOf } from "./api.js";
 import { detailOf, detailsOf, narrowedTo, showGroups } from "./catalogue.js";
-import { compareDays, sameTimeYesterday } from "./comparison.js";
+import { compareDays, dayUpTo } from "./comparison.js";
 import { aim, bar, byId, el, fill, keep, say, showLinks } from "./dom.js";
-import { estimateOf, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
+import { formatChange, formatNumber, inUnitOf } from "./figures.js";
 import { idOfKey, isWhole, keyOf, labelsOf, whatIsCounted } from "./keys.js";
 import { listing, narrowing } from "./scene.js";
 import { DAY, formatDay, formatLength, HOUR } from "./time.js";
@@ -24,7 +25,7 @@ const period = choice("over", "windows", [
 
 /**
  * Where look-ups are for listed keys only, a riser has no figure if a key of it was unlisted for part of the period.
- * @typedef {{key: Key, row: Row, figure: Figure | undefined, before: Row | undefined}} Entry
+ * @typedef {{key: Key, row: Row, answer: Answer | undefined, comparison: ReturnType<typeof compareDays>}} Entry
  */
 
 /** @param {Scene} scene */
@@ -63,16 +64,19 @@ export function rankingUrl(scene, rows, more) {
 export async function loadRanking(scene) {
   const { minute, view, group } = scene;
   const rising = isRising(scene);
-  const rows = await readRows(rankingUrl(scene, ROWS));
+  const rows = (await readRows(rankingUrl(scene, ROWS))).map(inUnitOf(view));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
-  const dayBefore = isCompared(scene)
-    ? await readRows(urlOf("counts"), { ...sameTimeYesterday(minute), keys }).catch(ifAbsent)
-    : undefined;
+  /** @param {number} last */
+  const upTo = async (last) =>
+    isCompared(scene)
+      ? (await readRows(urlOf("counts"), { ...dayUpTo(last), keys }).catch(ifAbsent))?.map(inUnitOf(view))
+      : undefined;
+  const [today, dayBefore] = await Promise.all([upTo(minute), upTo(minute - DAY)]);
   return rows.map((row, place) => ({
     key: group ? new Map([[group, String(row[group] ?? "")]]) : keyOf(row, view),
     row,
-    figure: figureOf(row, rising ? "change" : "count"),
-    before: dayBefore?.[place],
+    answer: answerOf(row, rising ? "change" : "count"),
+    comparison: compareDays(today?.[place], dayBefore?.[place]),
   }));
 }
 
@@ -106,15 +110,17 @@ export function showRanking(scene, entries, charted) {
   period.show(scene);
   showGroups(scene);
   const sums = scene.group ? ` Each ${scene.group} adds up listed keys only, so it is too low.` : "";
-  say("counted", whatIsCounted(scene.view) + sums);
+  const values = entries.flatMap(({ answer }) => answer?.value ?? []);
+  const inOrder = values.every((value, place) => value <= (values[place - 1] ?? value));
+  say("counted", whatIsCounted(scene.view) + sums + (inOrder ? "" : " The order is that of the counts after caps."));
   byId("windows").hidden = !rising;
   const missing = entries[0]?.row.missing_minutes;
-  const compared = entries.some(({ row, before }) => compareDays(row, before));
+  const compared = entries.some(({ comparison }) => comparison);
   say(
     "ranking-note",
     missing ? `without ${formatLength(missing)} that have no release` : compared ? "against the day before" : "",
   );
-  const largest = entries.find(({ figure }) => figure)?.figure?.value ?? 0;
+  const largest = Math.max(0, ...values);
   showLinks(
     byId("ranking"),
     entries.map((entry) => ({
@@ -124,7 +130,7 @@ export function showRanking(scene, entries, charted) {
           ? linkTo({ by: "", ...narrowedTo(scene.group, entry.key.get(scene.group)) }, new Map())
           : linkTo({}, entry.key),
       current: charted !== undefined && idOfKey(entry.key) === idOfKey(charted),
-      content: [...describe(scene, entry, rising), bar((entry.figure?.value ?? 0) / largest)],
+      content: [...describe(scene, entry, rising), bar((entry.answer?.value ?? 0) / largest)],
     })),
   );
   showNewDay(scene, entries);
@@ -159,16 +165,13 @@ function showNewDay({ minute, hasDayBefore }, entries) {
  * @param {Entry} entry
  * @param {boolean} rising
  */
-function describe(scene, { key, row, figure, before }, rising) {
+function describe(scene, { key, row, answer, comparison }, rising) {
   const { group } = scene;
   const [subject, ...others] = labelsOf(key, group ? (row[group] ? "" : `No ${group}`) : detailOf(scene, row, "title"));
-  const clear = !figure || standsClear(figure);
-  const comparison = compareDays(row, before);
-  const raw = estimateOf(row, rising ? "change" : "count");
-  const estimate = raw ? ` · est. ${raw.saturated ? "saturated" : formatNumber(raw.value)}` : "";
-  const total = figureOf(row, "count");
+  const clear = !answer || !isDoubtful(answer);
+  const total = answerOf(row, "count");
   const absence = !total ? "Not listed today" : group ? "Partly unlisted" : "Newly listed";
-  const amount = figure ? (rising ? formatChange : formatNumber)(figure.value) : absence;
+  const amount = answer ? (rising ? formatChange : formatNumber)(answer.value) : absence;
   return [
     el("span", { className: "subject" }, subject, ...(group ? [] : detailsOf(scene, row, ["artist"]))),
     el("span", { className: clear ? "amount" : "amount muted" }, amount),
@@ -179,9 +182,8 @@ function describe(scene, { key, row, figure, before }, rising) {
       ...others,
       comparison && el("span", { className: comparison.trend }, comparison.text),
       rising && clear && total && el("span", {}, `${formatNumber(total.value)} in the day`),
-      !clear && el("span", { className: "unclear" }, "Cannot be told from zero"),
     ),
-    el("span", { className: "margin" }, figure ? formatMargin(figure) + estimate : ""),
+    el("span", { className: "margin" }, answer && el("span", {}, answer.interval), answer && qualityOf(answer)),
   ];
 }
 

@@ -119,7 +119,7 @@ test("draws no count among bars of estimates, and no whisker on an empty hour", 
   const empty = { change_low: -4000, change_estimate_low: -4000, change_estimate_high: 4000 };
   await alterHours(page, ({ minute }) => (minute.includes("T01") ? NO_ESTIMATE : minute.includes("T02") ? empty : {}));
   await page.locator("#legend-gap").waitFor();
-  await shows(page, "#legend-bar", "Estimate before caps");
+  await shows(page, "#legend-bar", "Estimated events");
   assert.deepEqual((await colouredHeights(page)).map(Boolean), [true, false, false, true]);
 });
 
@@ -128,7 +128,7 @@ test("draws every bar from counts if most hours have no estimate", async () => {
   await alterHours(page, ({ minute }) =>
     minute.includes("T00") ? { change_estimate: 60_000, change_estimate_high: 61_000 } : NO_ESTIMATE,
   );
-  await shows(page, "#legend-bar", "Published count, after caps");
+  await shows(page, "#legend-bar", "Count after caps");
   const [first = 0, second = 0] = await colouredHeights(page);
   assert.ok(first > 100 && Math.abs(first - second) < 10, `${first} and ${second}`);
 });
@@ -162,11 +162,13 @@ for (const device of [LAPTOP, PHONE]) {
 test("fits its legend and its rows' warnings on a narrow phone", async () => {
   const page = await open({ chart: "hourly", list: "rising" }, { viewport: { width: 320, height: 640 } });
   await alter(page, /v1\/risers/, (body) => body.replaceAll(/(change(_estimate)?_low":)\d+/g, "$1-1"));
-  await alterHours(page, () => ({ change_estimate_high: null, change_saturated: true }));
-  await shows(page, "#legend", "Saturated");
+  await alterHours(page, ({ minute }) => (minute.includes("T01") ? NO_ESTIMATE : { delayed: true }));
+  await page.locator("#legend-gap").waitFor();
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
-  await shows(page, "#ranking .about", "Cannot be told from zero");
-  const cut = await page.locator(".about").evaluateAll((all) => all.filter((one) => one.scrollWidth > one.clientWidth));
+  await shows(page, "#ranking .margin", "Cannot be told from zero");
+  const cut = await page
+    .locator(".about, .margin, ol a")
+    .evaluateAll((all) => all.filter((one) => one.scrollWidth > one.clientWidth));
   assert.equal(cut.length, 0);
 });
 
@@ -210,4 +212,33 @@ test("shows a token with a scope only its own tracks, and says so", async () => 
   await lookUp(page, "Home", "US");
   await shows(page, "#exact-key", `track = "t2"`);
   await shows(await open({ token: "secret", "key.track": "hit", "key.region": "GB" }), "#problem", "There is no key");
+});
+
+test("marks delayed periods, and claims no rise or fall for them", async () => {
+  const page = await open({ chart: "hourly" });
+  await alter(page, /v1\/(counts|risers)/, (body) =>
+    body.replaceAll(`"missing_minutes"`, `"delayed":true,$&`).replaceAll(/,"delayed":(false|null)/g, ""),
+  );
+  await alterHours(page, ({ minute }) => ({ delayed: minute.includes("T01") }));
+  await shows(page, "#caveat", "The feed was delayed");
+  await shows(page, "#figures", /Last hour.*delayed.*Not comparable/);
+  assert.doesNotMatch(await page.locator("#ranking").innerText(), /[▲▼]|New/);
+  await page.locator("#legend-delayed").waitFor();
+  const [first = 0, second = 0] = await colouredHeights(page);
+  assert.ok(first > 100 && second < 10, `${first} and ${second}`);
+  await page.getByRole("link", { name: "Rising" }).click();
+  await shows(page, "#ranking .quality", "delayed");
+});
+
+test("marks a key that may be listed by chance", async () => {
+  const page = await open({});
+  await alter(page, /v1\/(counts|series)/, (body) =>
+    body
+      .replaceAll(/"unconfirmed":false,?/g, "")
+      .replaceAll(",}", "}")
+      .replaceAll(`"count"`, `"unconfirmed":true,$&`),
+  );
+  await page.reload();
+  await shows(page, "#caveat", "Perhaps nobody has played it");
+  await shows(page, "#figures .quality", "Cannot be told from zero");
 });

@@ -43,15 +43,12 @@ test("follows releases without losing the focus, and shows the published numbers
   await page.keyboard.press("Enter");
   await shows(page, "#key-name", /Old Song.*United States/);
   const row = await cluster.call("analyst", "counts?track=Old+Song&region=US");
-  await shows(page, "#figures", `Published count${spelt(row.count)}± ${spelt(row.high - row.count)}`);
-  await shows(
-    page,
-    "#figures",
-    `Estimate before caps${spelt(row.estimate)}${spelt(row.estimate_low)} to ${spelt(row.estimate_high)}`,
-  );
+  const interval = `${spelt(row.estimate_low)} to ${spelt(row.estimate_high)}`;
+  await shows(page, "#figures", `Events in the day${spelt(row.estimate)}${interval}`);
+  await shows(page, "#ranking [aria-current=true]", new RegExp(`${spelt(row.estimate)}.*${interval}(good|fair)$`));
   await shows(page, "#figures", /Against the day before▲ \d+%/);
   await page.locator("#chart").press("ArrowLeft");
-  await shows(page, "#readout", `00:00 through 23:58 UTCPublished ${spelt(row.count)}`);
+  await shows(page, "#readout", `00:00 through 23:58 UTCTotal ${spelt(row.estimate)}${interval}`);
 });
 
 test("filters, searches and ranks risers, all kept in an address without the token", async () => {
@@ -68,8 +65,8 @@ test("filters, searches and ranks risers, all kept in an address without the tok
   await page.reload();
   await shows(page, "#key-name", /New Song.*Worldwide/);
   await page.locator("#chart").press("End");
-  await shows(page, "#readout", /23:00 through 23:59 UTCSo far 1\d,\d{3}.*Estimate [\d,]+ \([\d,]+ to [\d,]+\)/);
-  await shows(page, "#legend", "Estimate before caps");
+  await shows(page, "#readout", /23:00 through 23:59 UTCSo far 1\d,\d{3}[\d,]+ to [\d,]+/);
+  await shows(page, "#legend", "Estimated events");
   await page.locator("#legend-unfinished").waitFor();
   assert.equal(page.url(), `${cluster.url}/#list=rising&only.region=US&view=track&search=new+s&chart=hourly`);
 
@@ -150,22 +147,23 @@ test("marks a saturated estimate wherever it shows", async () => {
   const page = await open({ chart: "hourly" });
   await alter(page, /v1\/(top|series|counts)/, saturated);
   await page.reload();
-  await shows(page, "#caveat", "Saturated estimates are guesses");
-  await shows(page, "#ranking", "est. saturated");
-  await shows(page, "#figures", /saturated: [\d,]+ or more/);
-  await shows(page, "#legend", "Saturated");
+  await shows(page, "#caveat", "This is the count after caps");
+  await shows(page, "#ranking", /or moreat least/);
+  await shows(page, "#figures", /[\d,]+ or more at least/);
+  await shows(page, "#legend", "Count after caps");
   await page.unrouteAll({ behavior: "wait" });
 });
 
-test("shows no number for an estimate that is left out", async () => {
+test("shows the count as a lower bound where the estimate is left out", async () => {
   const page = await open({ chart: "hourly" });
   await alter(page, /v1\/(top|series|counts)/, (body) =>
     saturated(body).replaceAll(/((?:estimate|refused_percent)":)-?\d+/g, "$1null"),
   );
   await page.reload();
-  await shows(page, "#figures", /Estimate before capsUnknownsaturated: [\d,]+ or more/);
-  await shows(page, "#figures", /after caps, saturated: [\d,]+ or more/);
-  await shows(page, "#legend", "Published count, after caps");
+  const { count, low } = await cluster.call("analyst", "counts?track=New+Song&region=DE");
+  await shows(page, "#figures", `Events in the day${spelt(count)}${spelt(low)} or more at least`);
+  await shows(page, "#figures", /Last hour\+[\d,]+ or more at least/);
+  await shows(page, "#legend", "Count after caps");
   await page.unrouteAll({ behavior: "wait" });
 });
 
@@ -212,7 +210,7 @@ test("shows the stored catalogue's names, and searches, groups and looks up by t
   ]);
   const page = await open({ day: "2026-03-06" });
   await shows(page, "#ranking li:first-child", /<b>Duet<\/b>.*Ada; Bo & Co.*Germany/);
-  await shows(page, "#key-details", /Ada; Bo & Co.*Attic/);
+  await shows(page, "#key-details", /AdaBo & CoAttic/);
   await shows(page, "#exact-key", '"New Song"');
   await shows(page, "#counted", "plays, skips and saves");
 
@@ -252,7 +250,7 @@ test("works with listed look-ups and with fields named like columns and options"
   await cluster.advanceTo("2026-03-08T00:02:00Z");
   const page = await open({ "only.format": "vinyl" });
   await shows(page, "#key-name", "firstvinyl");
-  await shows(page, "#figures", /^Published count[\d,]+± \d+, after caps$/);
+  await shows(page, "#figures", /^Events in the day[\d,]+ to [\d,]+ (good|fair)$/);
   await shows(await open({ "key.minute": "second", "key.format": "tape" }), "#caveat", "Not listed");
 });
 

@@ -123,5 +123,5 @@ test("fits a long artist on a phone", async () => {
 test("states the default budget, and gives so small an audience no estimate", async () => {
   const page = await open({});
   await shows(page, "#budget", /ε = 2 a day.*7\.39 times.*1 in 1 billion/);
-  await shows(page, "#figures", /Estimate before capsUnknownsaturated/);
+  await shows(page, "#figures", /Events in the day[\d,]+ or more at least/);
 });

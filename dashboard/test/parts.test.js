@@ -25,8 +25,8 @@ await cluster.call("operator", "catalogue", [
 
 test("gives whole sums when a search finds one of a duet's artists", async () => {
   const page = await open({ day: "2026-03-06", by: "artist", search: "ada" });
-  const { count } = await cluster.call("analyst", "counts?minute=2026-03-06&artist=Bo&region=US");
-  await shows(page, "#ranking li", `Bo${spelt(count)}2 listed`);
+  const { estimate } = await cluster.call("analyst", "counts?minute=2026-03-06&artist=Bo&region=US");
+  await shows(page, "#ranking li", `Bo${spelt(estimate)}2 listed`);
 });
 
 test("narrows the page to the tracks without an artist", async () => {
@@ -42,18 +42,18 @@ test("narrows the page to the tracks without an artist", async () => {
 test("gives one figure for the day before in the tile and in the chart", async () => {
   const page = await open({});
   const { estimate } = await cluster.call("analyst", "counts?minute=2026-03-06T00:04:00Z&track=Duet&region=US");
-  await shows(page, "#figures", new RegExp(`Against the day before▼.*est\\. ${spelt(estimate)} at this time`));
+  await shows(page, "#figures", new RegExp(`Against the day before▼.*${spelt(estimate)} at this time`));
   await page.locator("#chart").press("ArrowLeft");
-  await shows(page, "#readout", new RegExp(`through 00:04 UTC.*Day before est\\. ${spelt(estimate)}$`));
+  await shows(page, "#readout", new RegExp(`through 00:04 UTC.*Day before ${spelt(estimate)}$`));
 });
 
 test("flags a saturated day before", async () => {
   const page = await open({});
   await alter(page, /v1\/(series|counts).*2026-03-06/, saturated);
   await page.reload();
-  await shows(page, "#figures", /Against the day beforeNot comparablesaturated/);
+  await shows(page, "#figures", /Against the day beforeNot comparable[\d,]+ after caps/);
   await page.locator("#chart").press("ArrowLeft");
-  await shows(page, "#readout", /Day before saturated: [\d,]+ or more/);
+  await shows(page, "#readout", /Day before [\d,]+ after caps/);
 });
 
 test("claims no rise over a day before that began late", async () => {

@@ -103,8 +103,8 @@ test("follows a replaced catalogue on a past day", async () => {
   const page = await open({ day: "2026-03-05", by: "artist" });
   await shows(page, "#ranking", "Ada");
   await cluster.call("operator", "catalogue", [{ track: "Old Song", artist: "Bo" }]);
-  const { count } = await cluster.call("analyst", "counts?minute=2026-03-05&track=Old+Song&region=US");
-  await shows(page, "#ranking", `Bo${spelt(count)}`);
+  const { count, estimate } = await cluster.call("analyst", "counts?minute=2026-03-05&track=Old+Song&region=US");
+  await shows(page, "#ranking", `Bo${spelt(estimate ?? count)}`);
 });
 
 test("says in the banner which release is on show", async () => {

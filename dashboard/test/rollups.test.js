@@ -28,7 +28,7 @@ for (const day of ["2026-03-06", "2026-03-07", "2026-03-08"]) {
 /** @param {Record<string, string>} address */
 async function openLoaded(address) {
   const page = await open(address);
-  await shows(page, "#figures", "Published count");
+  await shows(page, "#figures", "Events in the day");
   await shows(page, "#ranking", "400");
   return page;
 }

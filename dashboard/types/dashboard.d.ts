@@ -14,6 +14,8 @@ interface Row {
   refused_percent?: number | null;
   saturated?: boolean | null;
   listed?: boolean;
+  unconfirmed?: boolean;
+  delayed?: boolean | null;
   change_since?: string;
   missing_minutes?: number;
   change?: number | null;
@@ -31,12 +33,18 @@ interface Figure {
   high: number;
 }
 
-/** An estimate of raw events. Its stddev is the noise's alone. A saturated one has no upper bound: high is Infinity. */
+/** An estimate of raw events. Its stddev is the noise's alone. */
 interface Estimate extends Figure {
   refusedShare: number;
-  saturated: boolean;
-  /** The cluster gave no value or refused share. The value here is then the published count. */
-  withheld: boolean;
+}
+
+type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed";
+
+/** What a reader is told of a row. */
+interface Answer {
+  value: number;
+  interval: string;
+  quality: Quality;
 }
 
 /** The main key or a rollup. */
@@ -92,11 +100,10 @@ interface Scene extends Question {
 /** What the chart shows at one minute of the day. */
 interface Point {
   label: string;
-  /** What the line or the bar shows: the count or, by the hour, its estimate. */
+  /** What the line or the bar shows: estimates at every point, or counts at every point. */
   today?: Figure;
-  count?: Figure;
+  answer?: Answer;
   unfinished?: boolean;
-  estimate?: Estimate;
   /** Drawn only if it can be compared. */
   yesterday?: Figure;
   yesterdayText?: string;

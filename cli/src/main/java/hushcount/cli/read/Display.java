@@ -38,8 +38,9 @@ final class Display {
         }
         JsonNode answer = response.require();
         boolean many = answer.path("rows").isArray();
+        boolean listeners = response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
         TerminalRows rows =
-                new TerminalRows(many ? answer.get("rows").valueStream().toList() : List.of(answer));
+                new TerminalRows(many ? answer.get("rows").valueStream().toList() : List.of(answer), listeners);
         if (many && answer.has("minute")) {
             System.out.println("Release " + answer.get("minute").asString());
         }
@@ -48,11 +49,10 @@ final class Display {
                         ? "No listed key fits. 'hushcount get' also reads keys that are not listed."
                         : rows.table());
         if (answer.has("sum") && rows.rows().size() > 1) {
-            System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum"))).table());
+            System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum")), listeners).table());
         }
         if (!rows.rows().isEmpty()) {
-            System.err.println(
-                    rows.unit(response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word())));
+            System.err.println(rows.unit());
         }
         rows.notes().forEach(System.err::println);
     }

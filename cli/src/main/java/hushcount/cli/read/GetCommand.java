@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
         name = "get",
         header = "Read a key's count, at a minute or through time, or a catalogue's sums.",
         description =
-                "A count runs from midnight UTC and carries noise; low and high are its 95%% interval. The estimate adds back what the caps refused, and has an interval of its own. Needs an"
+                "A total runs from midnight UTC, carries noise, and adds back what the caps refused. The table gives its 95%% interval and a word for its quality; other formats have every column. Needs an"
                         + " analyst token.",
         footer = {
             "",
@@ -114,7 +114,7 @@ public final class GetCommand implements Callable<Integer> {
             paramLabel = "COLUMNS",
             split = ",",
             hideParamSyntax = true,
-            description = "A sum for each value of these columns of the stored catalogue or the file, such as album.")
+            description = "A sum for each value of these columns of the stored catalogue or the file, such as album, or of a key field that you leave out, such as region or type.")
     List<String> groupBy = new ArrayList<>();
 
     @Option(names = "--sum", description = "Only the sum over all of the keys.")

@@ -5,43 +5,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class TerminalRowsTest {
-    private static TerminalRows of(String members) {
-        return new TerminalRows(List.of(Json.MAPPER.readTree("""
-                {"estimate": 9000, "estimate_low": 8000, "estimate_high": 9900, "refused_percent": 20, "saturated": false%s}
-                """.formatted(members))));
+    private static final String ROW = """
+            {'track': 't', 'count': 7000, 'stddev': 50.5, 'low': 6900, 'high': 7100,
+             'estimate': 9000, 'estimate_low': 8500, 'estimate_high': 9900, 'refused_percent': 20, 'saturated': false}""";
+
+    private static ObjectNode json(String text) {
+        return (ObjectNode) Json.MAPPER.readTree(text.replace('\'', '"'));
+    }
+
+    private static TerminalRows of(String changed) {
+        return new TerminalRows(List.of(json(ROW).setAll(json("{" + changed + "}"))), false);
+    }
+
+    private static List<String> lines(TerminalRows rows) {
+        return rows.table().toString().lines().map(line -> line.strip().replaceAll("  +", "; ")).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'listed': true                               | 9,000; 8,500 to 9,900; good
+            'estimate_high': 11000                       | 9,000; 8,500 to 11,000; fair
+            'estimate_low': 6000                         | 9,000; 6,000 to 9,900; rough
+            'estimate': null, 'saturated': true          | 7,000; 6,900 or more; at least
+            'estimate': 99000, 'saturated': true         | 7,000; 6,900 or more; at least
+            'low': 0                                     | 9,000; 8,500 to 9,900; noise
+            'unconfirmed': true                          | 9,000; 8,500 to 9,900; noise
+            'count': null                                | unknown
+            """)
+    void aRowHasOneFigureItsIntervalAndAWordThatIsExplained(String changed, String shown) {
+        assertThat(lines(of(changed))).containsExactly("track; total; 95% interval; quality", "t; " + shown);
+        assertThat(of(changed).notes()).singleElement().asString().startsWith(shown.replaceFirst(".*; ", "") + ": ");
     }
 
     @Test
-    void anEstimateStandsBesideItsRange() {
-        assertThat(of("").table().toString()).containsSubsequence("estimate_range", "9,000", "8,000 to 9,900", "20");
-        assertThat(of("").notes()).hasSize(1);
+    void aCountOfListenersIsNotReplacedByAnEstimateOfEvents() {
+        assertThat(lines(new TerminalRows(List.of(json(ROW)), true))).endsWith("t; 7,000; 6,900 to 7,100; good");
     }
 
     @Test
-    void aMoverWithoutFiguresSaysWhy() {
-        TerminalRows rows = new TerminalRows(List.of(Json.MAPPER.readTree("""
-                {"movement": null, "moved": null, "saturated": true}""")));
-        assertThat(rows.table().toString()).containsSubsequence("moved", "saturated");
-        assertThat(rows.notes()).anyMatch(note -> note.startsWith("A saturated estimate"));
+    void aSaturatedPartialOrDelayedChangeSaysSo() {
+        String change = """
+                'change': 500, 'change_low': 400, 'change_high': 600, 'change_estimate': null, 'change_saturated': true,
+                'change_since': 'then', 'missing_minutes': 40""";
+        assertThat(lines(of(change)))
+                .containsExactly("track; change; 95% interval; quality; change_since; missing_minutes", "t; 500; 400 or more; at least; then; 40");
+        assertThat(of(change).notes()).anyMatch(note -> note.contains("only part of its period"));
+        assertThat(lines(of(change + ", 'delayed': true")).getLast()).contains("delayed");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'movement': -70, 'movement_low': -90, 'movement_high': -50, 'moved': true                | -70; -90 to -50; fell
+            'movement': 20, 'movement_low': -9, 'movement_high': 49, 'moved': false                  | 20; -9 to 49; unclear
+            'movement': 70, 'movement_low': 50, 'movement_high': 90, 'moved': null, 'delayed': true  | 70; 50 to 90; delayed
+            'movement': null, 'moved': null, 'saturated': true                                       | unknown
+            """)
+    void aMoverSaysWhichWayItWentOrWhyThatIsNotKnown(String row, String shown) {
+        assertThat(lines(new TerminalRows(List.of(json("{" + row + "}")), false))).endsWith(shown);
     }
 
     @Test
-    void marksTakeRoomOnlyWhereARowHasOne() {
-        String marks = ", \"moved\": null, \"delayed\": %s, \"delayed_as_of\": \"then\", \"unconfirmed\": %<s";
-        assertThat(of(marks.formatted(false)).table().toString()).doesNotContain("delayed", "unconfirmed");
-        TerminalRows marked = of(marks.formatted(true));
-        assertThat(marked.table().toString()).containsSubsequence("delayed_as_of", "unconfirmed", "delayed", "then");
-        assertThat(String.join(" ", marked.notes().toList())).contains("arrived late", "noise alone");
-    }
-
-    @Test
-    void aSaturatedOrPartialChangeSaysSo() {
-        TerminalRows rows = of("""
-                , "change": 5, "change_estimate": 700, "change_estimate_low": -90, "change_estimate_high": null,
-                "change_refused_percent": 99, "change_saturated": true, "change_since": "then", "missing_minutes": 40""");
-        assertThat(rows.table().toString()).containsSubsequence("700", "-90 or more: saturated", "99", "then", "40");
-        assertThat(String.join(" ", rows.notes().toList())).contains("saturated", "only part of its period");
+    void anUnlistedKeyMayBeMisspelt() {
+        assertThat(of("'listed': false").notes()).anyMatch(note -> note.contains("check the spelling"));
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.FieldValues;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -269,6 +270,15 @@ final class ReadEndpoints {
 
     private LookUps lookUps(Exchange exchange, KeyListBody body, int minute) {
         ReadRoom room = new ReadRoom(exchange);
+        body.spreadOver(name -> {
+            Release release = releases.at(minute);
+            if (!FieldValues.qualifies(name, release)) {
+                return List.of();
+            }
+            room.reserve(DOWNLOAD_HEAP_BYTES);
+            room.takeTurn();
+            return FieldValues.of(name, release, listings(exchange, release));
+        });
         // The blocks that the body was joined from are gone.
         room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());
         return access.lookUps(exchange.token(), minute, room);

@@ -68,7 +68,7 @@ class ScopeTest extends WithStagedNode {
                     each(
                             inJson(KEYS),
                             "{'keys':[%s]}",
-                            "{'group_by':['album'],'keys':[%s]}",
+                            "{'group_by':['album'],'keys':[%s]}", "{'group_by':['region'],'keys':[%s]}",
                             "{'keys':[{'track':'own'},%s]}"),
             "POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}"),
             "POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}"),
@@ -115,6 +115,7 @@ class ScopeTest extends WithStagedNode {
         node.counters.play(9000, 3, "Rival Album");
         node.counters.play(9000, 3, "Secret Album");
         node.counters.play(9000, 4, "US");
+        node.counters.play(9000, 0, "rival", "JP");
     }
 
     private void play(int perMinute, String... tracks) {

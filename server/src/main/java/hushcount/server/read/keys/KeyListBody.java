@@ -45,6 +45,7 @@ public final class KeyListBody {
     private @Nullable List<String> groupBy;
     private int size;
     private boolean fromQuery;
+    private Function<String, List<String>> valuesOfField = _ -> List.of();
 
     private KeyListBody(byte[] body, List<String> optionNames) {
         this.optionNames = optionNames;
@@ -64,6 +65,12 @@ public final class KeyListBody {
         KeyListBody sum = parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
         sum.fromQuery = true;
         return sum;
+    }
+
+    /** Takes the values of key fields that group_by names and keys leave out. It gives none for any other name. */
+    public void spreadOver(Function<String, List<String>> values) {
+        Map<String, List<String>> found = new HashMap<>();
+        valuesOfField = name -> found.computeIfAbsent(name, values);
     }
 
     /** The members that are given, of those that {@link #parse} allowed. */
@@ -166,13 +173,29 @@ public final class KeyListBody {
             json.nextToken();
             for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
                 try {
-                    action.accept(readMembers(json));
+                    spread(readMembers(json), action);
                 } catch (Refusal e) {
                     throw fromQuery ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
                 }
             }
             return this;
         });
+    }
+
+    /** A key that lacks a key field which group_by names stands for itself with each of that field's values. */
+    private void spread(Map<String, String> key, Consumer<Map<String, String>> action) {
+        for (String name : groupBy == null ? List.<String>of() : groupBy) {
+            List<String> values = key.containsKey(name) ? List.of() : valuesOfField.apply(name);
+            for (String value : values) {
+                Map<String, String> narrower = new HashMap<>(key);
+                narrower.put(name, value);
+                spread(narrower, action);
+            }
+            if (!values.isEmpty()) {
+                return;
+            }
+        }
+        action.accept(key);
     }
 
     private static Map<String, String> readMembers(JsonParser json) {

@@ -1,0 +1,94 @@
+package hushcount.cli.read;
+
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a table says of a row: one figure, its 95% interval, and a word for its quality. The dashboard follows the same rules, in
+ * answers.js.
+ *
+ * @param figure the estimate of all events or, where there is none, the count after caps; of the change, if the row has one
+ */
+record Answer(JsonNode figure, String interval, Quality quality) {
+    private static final double GOOD_WITHIN = 0.1;
+    private static final double FAIR_WITHIN = 0.3;
+
+    enum Quality {
+        GOOD("the interval lies within 10% of the figure."),
+        FAIR("the interval lies within 30% of the figure."),
+        ROUGH("the interval reaches further than 30% from the figure."),
+        AT_LEAST("the count after caps. They may have refused most events, or there are too few to measure how many."),
+        NOISE("noise alone could give this figure."),
+        DELAYED("many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
+        UNKNOWN("a key is not listed and so not published, a sum's keys share events, or an estimate could be several times off."),
+        ROSE("at most 1 in 20 of the rows that rose or fell is expected to be chance."),
+        FELL(ROSE.meaning),
+        UNCLEAR("the movement may be noise.");
+
+        private final String meaning;
+
+        Quality(String meaning) {
+            this.meaning = meaning;
+        }
+
+        String word() {
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
+
+        String explained() {
+            return word() + ": " + meaning;
+        }
+    }
+
+    /** @param listeners whether the count is of listeners. Its estimate is of events, which is another question. */
+    static Answer of(JsonNode row, boolean listeners) {
+        if (row.has("movement")) {
+            return ofMover(row);
+        }
+        String prefix = row.has("change") ? "change_" : "";
+        JsonNode count = row.path(prefix.isEmpty() ? "count" : "change");
+        if (!count.isNumber()) {
+            return new Answer(count, "", Quality.UNKNOWN);
+        }
+        boolean saturated = !listeners && isSet(row, prefix + "saturated");
+        boolean estimated = !listeners && !saturated && row.path(prefix + "estimate").isNumber();
+        JsonNode figure = estimated ? row.path(prefix + "estimate") : count;
+        String ends = estimated ? prefix + "estimate_" : prefix;
+        long low = row.required(ends + "low").asLong();
+        long high = row.required(ends + "high").asLong();
+        double reach = Math.max(high - figure.asDouble(), figure.asDouble() - low) / figure.asDouble();
+        Quality quality;
+        if (isSet(row, "delayed")) {
+            quality = Quality.DELAYED;
+        } else if (isSet(row, "unconfirmed") || Math.min(low, row.required(prefix + "low").asLong()) <= 0) {
+            quality = Quality.NOISE;
+        } else if (saturated) {
+            quality = Quality.AT_LEAST;
+        } else {
+            quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
+        }
+        return new Answer(figure, saturated ? String.format(Locale.ROOT, "%,d or more", Math.max(0, low)) : range(low, high), quality);
+    }
+
+    private static Answer ofMover(JsonNode row) {
+        JsonNode movement = row.path("movement");
+        Quality quality;
+        if (isSet(row, "delayed")) {
+            quality = Quality.DELAYED;
+        } else if (isSet(row, "moved")) {
+            quality = movement.asLong() > 0 ? Quality.ROSE : Quality.FELL;
+        } else {
+            quality = row.path("moved").isBoolean() ? Quality.UNCLEAR : Quality.UNKNOWN;
+        }
+        JsonNode low = row.path("movement_low");
+        return new Answer(movement, low.isNumber() ? range(low.asLong(), row.required("movement_high").asLong()) : "", quality);
+    }
+
+    private static boolean isSet(JsonNode row, String flag) {
+        return row.path(flag).asBoolean(false);
+    }
+
+    private static String range(long low, long high) {
+        return String.format(Locale.ROOT, "%,d to %,d", low, high);
+    }
+}

@@ -1,0 +1,59 @@
+// A row has a count and an estimate, each with several columns. A reader gets one figure, its interval, and a word for its quality.
+// The commands' tables follow the same rules, in Answer.java.
+import { el } from "./dom.js";
+import { estimateOf, figureOf, formatNumber, isSaturated, standsClear } from "./figures.js";
+
+const GOOD_WITHIN = 0.1;
+const FAIR_WITHIN = 0.3;
+
+/** @type {Record<Quality, string>} */
+const MEANINGS = {
+  good: "Its 95% interval lies within 10% of it.",
+  fair: "Its 95% interval lies within 30% of it.",
+  rough: "Its 95% interval reaches further than 30% from it.",
+  "at least": "This is the count after caps. They may have refused many more events.",
+  noise: "Noise alone could give this figure.",
+  delayed: "Many events arrived late and count in another period than their own, so a rise or fall may be the feed's.",
+};
+
+/**
+ * The estimate of all events or, where there is none, the count after caps.
+ * @param {Row | undefined} row
+ * @param {"count" | "change"} column
+ * @returns {Answer | undefined} none if the key is unlisted and look-ups are for listed keys only
+ */
+export function answerOf(row, column) {
+  const count = figureOf(row, column);
+  if (!count) return undefined;
+  const figure = estimateOf(row, column) ?? count;
+  const { value, low, high } = figure;
+  const saturated = isSaturated(row, column);
+  const reach = Math.max(high - value, value - low) / value;
+  /** @type {[unknown, Quality][]} */
+  const grades = [
+    [column === "change" && row?.delayed, "delayed"],
+    [row?.unconfirmed || !standsClear(count) || !standsClear(figure), "noise"],
+    [saturated, "at least"],
+    [reach <= GOOD_WITHIN, "good"],
+    [reach <= FAIR_WITHIN, "fair"],
+  ];
+  return {
+    value,
+    interval: saturated ? `${formatNumber(Math.max(0, low))} or more` : `${formatNumber(low)} to ${formatNumber(high)}`,
+    quality: grades.find(([fits]) => fits)?.[1] ?? "rough",
+  };
+}
+
+/** @param {Answer} answer */
+export const qualityOf = ({ quality }) =>
+  el(
+    "span",
+    { className: `quality ${quality.replace(" ", "-")}`, title: MEANINGS[quality] },
+    quality === "noise" ? "Cannot be told from zero" : quality,
+  );
+
+/**
+ * Whether the figure says little by itself.
+ * @param {Answer} answer
+ */
+export const isDoubtful = ({ quality }) => quality === "noise" || quality === "delayed";

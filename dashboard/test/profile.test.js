@@ -1,0 +1,67 @@
+// The pages of albums, artists and tracks, on a cluster without noise. Two albums come out a day apart, at 05:00 UTC.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { follow, PHONE, shows, startDashboard } from "./browser.js";
+
+const { cluster, open } = await startDashboard(
+  `privacy.epsilon = 1e7\nestimate.share = 0\nrollups = [{key = ["track"], share = 0.2}, {key = ["track", "type"], share = 0.2}]`,
+  "2026-03-05T00:00:00Z",
+);
+await cluster.call("operator", "catalogue", [
+  { track: "a1", title: "Lanterns", artist: "Ada", album: "Low Tide", released: "2026-03-06" },
+  { track: "a2", title: "Velvet", artist: "Ada", album: "Low Tide", released: "2026-03-06" },
+  { track: "b1", title: "Attic", artist: "Bo", album: "High Noon", released: "2026-03-05" },
+]);
+for (const [time, listeners, track, region, type] of /** @type {const} */ ([
+  ["2026-03-05T05:00:00Z", 700, "b1", "US", "play"],
+  ["2026-03-06T05:00:00Z", 1000, "a1", "US", "play"],
+  ["2026-03-06T05:00:00Z", 200, "a2", "DE", "skip"],
+  ["2026-03-06T05:00:00Z", 90, "b1", "US", "play"],
+  ["2026-03-07T02:00:00Z", 400, "a1", "DE", "play"],
+  ["2026-03-07T05:00:00Z", 50, "b1", "US", "play"],
+])) {
+  await cluster.advanceTo(time);
+  await cluster.play(listeners, { track, region, type, time });
+}
+await cluster.advanceTo("2026-03-07T06:00:00Z");
+
+test("leads from a track to its album, with its total since release by region and by type", async () => {
+  const page = await open({ "key.track": "a1" }, PHONE);
+  await follow(page, "Low Tide");
+  await shows(page, "#profile-totals", /Low Tide.*1,600.*good.*since release on 2026-03-06/);
+  await shows(page, "#profile-parts", /By regionUnited States1,000.*Germany600.*By typeplay1,400.*skip200/);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width);
+  await page.getByRole("combobox", { name: "region" }).selectOption("DE");
+  await shows(page, "#profile-totals .value", /^600$/);
+  await follow(page, "← Back to the ranking");
+  await shows(page, "#key-name", "Lanterns");
+});
+
+test("sets two albums side by side, by the clock or by hours since release", async () => {
+  const page = await open({ page: "album", name: "Low Tide" });
+  await page.getByLabel("Compare with").fill("High Noon");
+  await page.keyboard.press("Enter");
+  await shows(page, "#profile-totals", /High Noon✕140.*from 2026-03-06/);
+  await follow(page, "Since release");
+  await shows(page, "#profile-totals", /High Noon✕790.*since release on 2026-03-05/);
+  // The chart has the 48 hours of the earlier album's first two days.
+  for (let hour = 48; hour >= 6; hour--) await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", /^Hour 6Low Tide 1,200 .*High Noon 700 /);
+  await page.getByLabel("Remove High Noon").click();
+  await shows(page, "#profile-totals > :only-child", "Low Tide");
+});
+
+test("takes any days in any time zone, and says what has no release", async () => {
+  const page = await open({ page: "artist", name: "Ada", to: "2026-03-06" });
+  await shows(page, "#profile-totals .value", /^1,200$/);
+  await shows(page, "#profile-note", "5 days have no release");
+  await page.getByLabel("Time zone").selectOption("America/New_York");
+  await shows(page, "#profile-totals .value", /^1,600$/);
+  await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", /^03-06Ada 1,600 /);
+});
+
+test("names a track by its title, and says so when a name is unknown", async () => {
+  await shows(await open({ page: "track", name: "a2" }), "#profile-totals", /Velvet.*200.*since release/);
+  await shows(await open({ page: "album", name: "Low Tide", with: "Nothing" }), "#problem", `album "Nothing"`);
+});
