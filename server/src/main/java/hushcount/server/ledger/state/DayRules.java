@@ -43,6 +43,11 @@ public record DayRules(
                 idsAreKept);
     }
 
+    /** Slots cannot hold a day of the first cap rule, whose rollups share the main key's points. */
+    public boolean needOlderTables() {
+        return !calibration.parameters().versions().rollupsHaveOwnCaps();
+    }
+
     /** Whether these logged rules are the controller's. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
@@ -50,12 +55,12 @@ public record DayRules(
                 new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack));
     }
 
-    static void writeAll(Collection<DayRules> days, ByteWriter out) {
+    public static void writeAll(Collection<DayRules> days, ByteWriter out) {
         out.writeVarint(days.size());
         days.forEach(rules -> out.writeBytes(Json.write(rules)));
     }
 
-    static List<DayRules> readAll(ByteReader in) {
+    public static List<DayRules> readAll(ByteReader in) {
         return Stream.generate(() -> Json.read(in.readBytes(), DayRules.class))
                 .limit(in.readCount())
                 .toList();
