@@ -27,4 +27,7 @@ The wait comes before the deadline's rounding. After it, it would have to hide a
 
 **Also considered.** Charging only the look-ups that miss their deadline would never slow a healthy node. But a rare miss tells more than a frequent one, by a factor that depends on the jitter's tail, so there was no bound to state.
 
-**Tests.** `TokenLimitsTest` plays a day of the attack and of ordinary use, and `RateLimitTest` checks that every kind of look-up is counted.
+**Left.** A second model found that the first write-up was wrong above 100 keys: it took the jitter to grow in step with the signal, but the random wait, which stops growing there, is the larger noise up to 4,200 keys.
+At 1,000 keys z is 4.5. Scaling the wait with k would make large look-ups wait for seconds, and scaling the charge would refuse ordinary reports. Charging by the day's points, or only for repeats of the same keys, is untried.
+
+**Tests.** `norDoesItForAThousandKeys` is expected to fail. `TokenLimitsTest` plays a day of the attack and of ordinary use, and `RateLimitTest` checks that every kind of look-up is counted.

@@ -92,6 +92,10 @@ public final class Catalogue {
         return narrower.equals(Scope.ALL) ? whole : new Catalogue(whole, narrower);
     }
 
+    private boolean shows(Row row) {
+        return scope.shows(row, field());
+    }
+
     public Scope scope() {
         return scope;
     }
@@ -165,9 +169,9 @@ public final class Catalogue {
     public List<Row> rowsOf(String item) {
         if (!scope.equals(Scope.ALL)) {
             List<Row> all = whole.rowsOf(item);
-            return all.size() == 1 && scope.shows(all.getFirst())
+            return all.size() == 1 && shows(all.getFirst())
                     ? all
-                    : all.stream().filter(scope::shows).toList();
+                    : all.stream().filter(this::shows).toList();
         }
         // Listed rows come in the order of their keys, so an item's regions follow each other.
         List<Row> rows = lastFound;
@@ -198,12 +202,12 @@ public final class Catalogue {
     private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
         Row row = rowAt(offset);
         return row.has(wanted)
-                && scope.shows(row)
+                && shows(row)
                 && find(0, row.item)
                         .takeWhile(earlier -> earlier < offset)
                         .mapToObj(this::rowAt)
                         .noneMatch(earlier ->
-                                earlier.item.equals(row.item) && earlier.has(wanted) && scope.shows(earlier));
+                                earlier.item.equals(row.item) && earlier.has(wanted) && shows(earlier));
     }
 
     public Stream<String> items() {

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 public record Scope(Map<String, List<String>> where, String today) {
     public static final Scope ALL = new Scope(Map.of(), "");
 
-    boolean shows(Catalogue.Row row) {
-        return isReleased(row) && covers(row);
+    boolean shows(Catalogue.Row row, String itemField) {
+        return isReleased(row) && covers(row, itemField);
     }
 
     /** A month or a year sorts before its days, so it counts from its first. A row without a date is released. */
@@ -27,10 +27,11 @@ public record Scope(Map<String, List<String>> where, String today) {
         return today.isEmpty() || row.get(Catalogue.RELEASED).compareTo(today) <= 0;
     }
 
-    private boolean covers(Catalogue.Row row) {
+    private boolean covers(Catalogue.Row row, String itemField) {
         for (Map.Entry<String, List<String>> condition : where.entrySet()) {
-            if (Catalogue.DETAILS.contains(condition.getKey())
-                    && !condition.getValue().contains(row.get(condition.getKey()))) {
+            String name = condition.getKey();
+            String value = name.equals(itemField) ? row.item() : Catalogue.DETAILS.contains(name) ? row.get(name) : null;
+            if (value != null && !condition.getValue().contains(value)) {
                 return false;
             }
         }
@@ -53,16 +54,13 @@ public record Scope(Map<String, List<String>> where, String today) {
             }
             needsCatalogue |= own == null;
         }
-        if (where.isEmpty()) {
+        if (!needsCatalogue) {
             return true;
         }
-        if (!needsCatalogue) {
-            return !isEmbargoed(key, whole);
-        }
         Map<String, String> details = detailsIn(key, whole);
-        return rowsByItem(key, details, whole).anyMatch(rows -> rows.stream().anyMatch(this::shows))
+        return rowsByItem(key, details, whole).anyMatch(rows -> rows.stream().anyMatch(row -> shows(row, whole.field())))
                 && rowsByItem(key, details, whole)
-                        .allMatch(rows -> rows.stream().anyMatch(this::covers));
+                        .allMatch(rows -> rows.stream().anyMatch(row -> covers(row, whole.field())));
     }
 
     /** Whether a key's own fields name an album, say, of which the catalogue has only unreleased rows. */

@@ -120,7 +120,7 @@ final class Router extends Handler.Abstract {
             throw new Refusal(404, "There is nothing at this path. /v1/openapi.yaml lists the paths.");
         }
         for (Route route : atPath) {
-            if (route.method().equals(method) || (route.lane() == null && method.equals("HEAD"))) {
+            if (route.method().equals(method) || (route.method().equals("GET") && method.equals("HEAD"))) {
                 return route;
             }
         }

@@ -22,7 +22,7 @@ final class TokenLimits {
     static final int USUAL_READS_PER_SECOND = 1000;
     private static final int BURST_SECONDS = 5;
 
-    /** Larger look-ups tell no more, as measured: their time varies more, in step with their size. */
+    /** About as many keys as one listener has under a first day's caps. Counting more would refuse ordinary reports. */
     static final int MOST_COUNTED_KEYS = 100;
 
     static final double PROMPT_BURST = 500_000;

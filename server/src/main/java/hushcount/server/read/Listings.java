@@ -227,7 +227,10 @@ public final class Listings {
         }
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Bridge bridge = new Bridge(stop, stop.release().keys(), catalogue);
-        return inRuns(listedOnAnyDay(stop, selection, filter, bridge), stop, bridge).stream()
+        List<byte[]> keys = listedOnAnyDay(stop, selection, filter, bridge);
+        // A key that was listed only yesterday is looked up today like one that the analyst named.
+        room.admitLookUp(keys.size());
+        return inRuns(keys, stop, bridge).stream()
                 .flatMap(some -> {
                     RowReadings readings = new RowReadings(lookUp, room, catalogue, List.of(stop), some);
                     return readings.all().onClose(() -> room.reuse(readings.heapBytes()));

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.KnownBug;
@@ -15,12 +16,11 @@ class ProxiesTest extends WithStagedNode {
     }
 
     @Test
-    @KnownBug(ids = "G17", shownBy = "the status of HEAD")
     void headIsAnsweredLikeGet() throws Exception {
-        assertThat(node.client
-                        .send(node.request("analyst", "/v1/top").HEAD().build(), BodyHandlers.discarding())
-                        .statusCode())
-                .as("the status of HEAD")
-                .isEqualTo(200);
+        for (String path : List.of("/v1/top", "/v1/releases/latest/counts?format=parquet", "/v1/releases/stream", "/v1/top")) {
+            assertThat(node.client.send(node.request("analyst", path).HEAD().build(), BodyHandlers.discarding()).statusCode())
+                    .as("the status of HEAD %s", path)
+                    .isEqualTo(200);
+        }
     }
 }

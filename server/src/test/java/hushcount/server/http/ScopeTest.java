@@ -209,6 +209,19 @@ class ScopeTest extends WithStagedNode {
     }
 
     @Test
+    void aScopeOfKeyFieldsTellsNoGuessFromAnUnknownName() throws Exception {
+        addRivals();
+        grant("single", new Grant(Map.of("track", List.of("own")), null, null));
+        grant("albums", new Grant(Map.of("album", List.of("Secret Album", "Absent Album")), null, null));
+
+        assertThat(get("single", "/v1/counts?artist=Bo&region=US").refusal())
+                .isEqualTo(get("single", "/v1/counts?artist=Zed&region=US").refusal().replace("Zed", "Bo"));
+        assertThat(get("single", "/v1/counts?artist=Ada&region=US").status()).isEqualTo(200);
+        assertThat(get("albums", "/v1/counts?album=Secret+Album").status())
+                .isEqualTo(get("albums", "/v1/counts?album=Absent+Album").status());
+    }
+
+    @Test
     void withoutACatalogueALabelSeesNothing() throws Exception {
         node.post("operator", "/v1/catalogue/remove", "application/json", "");
 

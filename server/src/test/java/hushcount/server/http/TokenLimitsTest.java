@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.fixtures.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -37,6 +38,16 @@ class TokenLimitsTest {
     @ParameterizedTest
     @CsvSource({"100, 3", "10, 3", "100, 48", "1, 48"})
     void aWholeDayOfLookUpsDoesNotTellWhetherKeysWerePlayed(int keys, int nodes) {
+        assertThat(separationAfterADay(keys, nodes)).isLessThan(0.7);
+    }
+
+    @Test
+    @KnownBug(ids = "N10", shownBy = "a thousand keys")
+    void norDoesItForAThousandKeys() {
+        assertThat(separationAfterADay(1000, 3)).as("a thousand keys").isLessThan(0.7);
+    }
+
+    private double separationAfterADay(int keys, int nodes) {
         this.nodes = nodes;
         long prompt = 0;
         DoubleSummaryStatistics waits = new DoubleSummaryStatistics();
@@ -58,7 +69,7 @@ class TokenLimitsTest {
         double variance = squares / waits.getCount() - waits.getAverage() * waits.getAverage();
         // A shift of a gamma distribution of shape 4 has the Fisher information 2 / variance.
         double information = prompt / (JITTER_NANOS * JITTER_NANOS) + waits.getCount() * 2 / variance;
-        assertThat(keys * PLAYED_NANOS * Math.sqrt(nodes * information)).isLessThan(0.7);
+        return keys * PLAYED_NANOS * Math.sqrt(nodes * information);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hushcount.server.read.lookup;
 
+import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
@@ -37,6 +38,7 @@ public final class RowReadings {
             if (stop.spans().size() > 1) {
                 Bridge bridge = new Bridge(stop, shown.keys(), catalogue);
                 if (keys.stream().anyMatch(bridge::carries)) {
+                    room.admitLookUp(Math.toIntExact(keys.stream().filter(bridge::carries).flatMap(bridge::partsOf).limit(KeyListBody.MOST_KEYS).count()));
                     bridged.put(position, new BridgedChanges(lookUp, room, stop, shown, keys, bridge));
                     direct.set(position, new Stop(stop.release(), null));
                 }
