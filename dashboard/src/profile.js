@@ -1,7 +1,7 @@
 // The page of a track, album, artist or label: its events over any days, by region and by type, and beside others.
 import { linkTo, setting } from "./address.js";
 import { answerOf } from "./answers.js";
-import { Problem, readRows, urlOf } from "./api.js";
+import { ifAbsent, Problem, readRows, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
 import { inUnitOf } from "./figures.js";
 import { subjectOf, viewsOf } from "./keys.js";
@@ -93,7 +93,6 @@ export async function loadProfile(scene, kind) {
   if (!(days >= 1)) throw new Problem(400, "The first day must be a date that is not after the last.");
   const canAlign = described.length > 1 && described.every((one) => one.released && one.released <= today);
   const aligned = canAlign && setting("align", address) === "release";
-  const hourly = days <= MOST_DAYS_BY_HOUR;
 
   /**
    * @param {string} first
@@ -103,6 +102,14 @@ export async function loadProfile(scene, kind) {
     const last = daysAfter(first, days - 1);
     return { minute: last < today ? last : latest, since: first, zone };
   }
+  // A young cluster has fewer days than were asked for.
+  const own = { ...daysAt(from), keys: keysOf(names[0] ?? ""), group_by: [] };
+  const [covered] = aligned
+    ? []
+    : await readRows(urlOf("counts"), own)
+        .catch(ifAbsent)
+        .then((rows) => rows ?? []);
+  const hourly = days - (covered?.missing_minutes ?? 0) / DAY <= MOST_DAYS_BY_HOUR;
   /** @type {Subject[]} */
   const subjects = await Promise.all(
     described.map(async (one) => {

@@ -5,7 +5,7 @@ import { follow, PHONE, shows, startDashboard } from "./browser.js";
 
 const { cluster, open } = await startDashboard(
   `privacy.epsilon = 1e7\nestimate.share = 0\nrollups = [{key = ["track"], share = 0.2}, {key = ["track", "type"], share = 0.2}]`,
-  "2026-03-05T00:00:00Z",
+  "2026-03-03T00:00:00Z",
 );
 await cluster.call("operator", "catalogue", [
   { track: "a1", title: "Lanterns", artist: "Ada", album: "Low Tide", released: "2026-03-06" },
@@ -54,7 +54,7 @@ test("sets two albums side by side, by the clock or by hours since release", asy
 test("takes any days in any time zone, and says what has no release", async () => {
   const page = await open({ page: "artist", name: "Ada", to: "2026-03-06" });
   await shows(page, "#profile-totals .value", /^1,200$/);
-  await shows(page, "#profile-note", "5 days have no release");
+  await shows(page, "#profile-note", "3 days have no release");
   await page.getByLabel("Time zone").selectOption("America/New_York");
   await shows(page, "#profile-totals .value", /^1,600$/);
   await page.locator("#trends").press("ArrowLeft");

@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
  * What a table says of a row: one figure, its 95% interval, and a word for its quality. The dashboard follows the same rules, in
  * answers.js.
  *
- * @param figure the estimate of all events or, where there is none, the count after caps; of the change, if the row has one
+ * @param figure the estimate of all events or, where there is none or the count may be noise alone, the count after caps; of the change, if the row has one
  */
 record Answer(JsonNode figure, String interval, Quality quality) {
     private static final double GOOD_WITHIN = 0.1;
@@ -51,16 +51,18 @@ record Answer(JsonNode figure, String interval, Quality quality) {
             return new Answer(count, "", Quality.UNKNOWN);
         }
         boolean saturated = !listeners && isSet(row, prefix + "saturated");
-        boolean estimated = !listeners && !saturated && row.path(prefix + "estimate").isNumber();
+        boolean estimated = !listeners && !saturated && row.required(prefix + "low").asLong() > 0 && row.path(prefix + "estimate").isNumber();
         JsonNode figure = estimated ? row.path(prefix + "estimate") : count;
         String ends = estimated ? prefix + "estimate_" : prefix;
         long low = row.required(ends + "low").asLong();
         long high = row.required(ends + "high").asLong();
+        // The mark is about one key's total today. A longer period has its own interval to go by.
+        boolean unconfirmed = isSet(row, "unconfirmed") && prefix.isEmpty();
         double reach = Math.max(high - figure.asDouble(), figure.asDouble() - low) / figure.asDouble();
         Quality quality;
         if (isSet(row, "delayed")) {
             quality = Quality.DELAYED;
-        } else if (isSet(row, "unconfirmed") || Math.min(low, row.required(prefix + "low").asLong()) <= 0) {
+        } else if (unconfirmed || low <= 0) {
             quality = Quality.NOISE;
         } else if (saturated) {
             quality = Quality.AT_LEAST;

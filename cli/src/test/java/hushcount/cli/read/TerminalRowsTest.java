@@ -33,8 +33,9 @@ class TerminalRowsTest {
             'estimate_low': 6000                         | 9,000; 6,000 to 9,900; rough
             'estimate': null, 'saturated': true          | 7,000; 6,900 or more; at least
             'estimate': 99000, 'saturated': true         | 7,000; 6,900 or more; at least
-            'low': 0                                     | 9,000; 8,500 to 9,900; noise
+            'low': 0                                     | 7,000; 0 to 7,100; noise
             'unconfirmed': true                          | 9,000; 8,500 to 9,900; noise
+            'estimate_high': 9901                        | 9,000; 8,500 to 9,901; fair
             'count': null                                | unknown
             """)
     void aRowHasOneFigureItsIntervalAndAWordThatIsExplained(String changed, String shown) {
@@ -67,6 +68,11 @@ class TerminalRowsTest {
             """)
     void aMoverSaysWhichWayItWentOrWhyThatIsNotKnown(String row, String shown) {
         assertThat(lines(new TerminalRows(List.of(json("{" + row + "}")), false))).endsWith(shown);
+    }
+
+    @Test
+    void aKeyThatIsUnconfirmedTodayMayHaveAClearWeek() {
+        assertThat(lines(of("'unconfirmed': true, 'change': 900, 'change_low': 880, 'change_high': 920")).getLast()).contains("good");
     }
 
     @Test

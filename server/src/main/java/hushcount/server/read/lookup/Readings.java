@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 /** Named keys at some stops. They are read in {@link Piece}s, and only their figures are kept. Stops and keys are given by their positions. */
 public final class Readings {
     /** Keys times the published counts that each needs. */
-    private static final int MOST_VALUES = 3 * Room.MOST_KEYS;
+    static final int MOST_VALUES = 3 * Room.MOST_KEYS;
 
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_VALUES = 2000;

@@ -1,6 +1,5 @@
 package hushcount.server.read.lookup;
 
-import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
@@ -38,7 +37,7 @@ public final class RowReadings {
             if (stop.spans().size() > 1) {
                 Bridge bridge = new Bridge(stop, shown.keys(), catalogue);
                 if (keys.stream().anyMatch(bridge::carries)) {
-                    room.admitLookUp(Math.toIntExact(keys.stream().filter(bridge::carries).flatMap(bridge::partsOf).limit(KeyListBody.MOST_KEYS).count()));
+                    room.admitLookUp(Math.toIntExact(keys.stream().filter(bridge::carries).flatMap(bridge::partsOf).limit(Readings.MOST_VALUES).count()));
                     bridged.put(position, new BridgedChanges(lookUp, room, stop, shown, keys, bridge));
                     direct.set(position, new Stop(stop.release(), null));
                 }
