@@ -17,7 +17,7 @@ const MEANINGS = {
 };
 
 /**
- * The estimate of all events or, where there is none or the count may be noise alone, the count after caps.
+ * The estimate of all events or, where there is none, the count after caps.
  * @param {Row | undefined} row
  * @param {"count" | "change"} column
  * @returns {Answer | undefined} none if the key is unlisted and look-ups are for listed keys only
@@ -25,7 +25,7 @@ const MEANINGS = {
 export function answerOf(row, column) {
   const count = figureOf(row, column);
   if (!count) return undefined;
-  const figure = (standsClear(count) && estimateOf(row, column)) || count;
+  const figure = estimateOf(row, column) ?? count;
   const { value, low, high } = figure;
   const saturated = isSaturated(row, column);
   // The mark is about one key's total today. A longer period has its own interval to go by.
@@ -34,7 +34,7 @@ export function answerOf(row, column) {
   /** @type {[unknown, Quality][]} */
   const grades = [
     [column === "change" && row?.delayed, "delayed"],
-    [unconfirmed || !standsClear(count) || !standsClear(figure), "noise"],
+    [unconfirmed || !standsClear(figure), "noise"],
     [saturated, "at least"],
     [reach <= GOOD_WITHIN, "good"],
     [reach <= FAIR_WITHIN, "fair"],

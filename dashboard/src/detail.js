@@ -135,7 +135,7 @@ function caveatsFor({ view }, { key, today, yesterday, soFar, lastHour, hourly }
   const open = view.key.filter((field) => !key.has(field)).join(" and ");
   if (open) return [`Not listed in any ${open}. Choose one, or look up an exact key.`];
   const newest = today.at(-1);
-  const count = figureOf(newest, "count");
+  const count = estimateOf(newest, "count") ?? figureOf(newest, "count");
   const restarted =
     yesterday.at(-1)?.listed &&
     "It was listed the day before, but counts started again at midnight UTC, and it is not listed yet today.";
@@ -144,7 +144,7 @@ function caveatsFor({ view }, { key, today, yesterday, soFar, lastHour, hourly }
   const most = formatNumber(Math.max(count.high, count.high - count.value));
   return [
     !standsClear(count) &&
-      `Cannot be told from zero. Noise alone could give this count: after caps, it may be anything from 0 to about ${most}.`,
+      `Cannot be told from zero. Noise alone could give this figure: it may be anything from 0 to about ${most}.`,
     !newest?.listed &&
       (restarted ||
         `This key is not listed. One that nobody played reads as noise too, which is now and then above zero: check its spelling.${otherSpellings(key, largestRows)}`),

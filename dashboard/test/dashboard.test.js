@@ -169,14 +169,14 @@ test("shows the count as a lower bound where the estimate is left out", async ()
 
 test("says when a count cannot be told from zero", async () => {
   const keys = Array.from({ length: 20 }, (_, n) => ({ track: `unplayed ${n}`, region: "US" }));
-  /** @type {{rows: {track: string, low: number}[]}} */
+  /** @type {{rows: {track: string, low: number, estimate_low: number}[]}} */
   const { rows } = await cluster.call("analyst", "counts", { keys });
   const page = await open({});
   await shows(page, "#key-name", "New Song");
   assert.equal(await page.locator("#caveat").isVisible(), false);
   await page.getByText("Look up an exact key").click();
   // One unplayed key in 40 stands clear of zero by chance.
-  await page.locator("[name=track]").fill(String(rows.find(({ low }) => low <= 0)?.track));
+  await page.locator("[name=track]").fill(String(rows.find((row) => Math.max(row.low, row.estimate_low) <= 0)?.track));
   await page.locator("[name=region]").fill("US");
   await page.keyboard.press("Enter");
   await shows(page, "#caveat", "Cannot be told from zero");

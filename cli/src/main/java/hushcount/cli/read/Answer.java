@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
  * What a table says of a row: one figure, its 95% interval, and a word for its quality. The dashboard follows the same rules, in
  * answers.js.
  *
- * @param figure the estimate of all events or, where there is none or the count may be noise alone, the count after caps; of the change, if the row has one
+ * @param figure the estimate of all events or, where there is none, the count after caps; of the change, if the row has one
  */
 record Answer(JsonNode figure, String interval, Quality quality) {
     private static final double GOOD_WITHIN = 0.1;
@@ -51,7 +51,7 @@ record Answer(JsonNode figure, String interval, Quality quality) {
             return new Answer(count, "", Quality.UNKNOWN);
         }
         boolean saturated = !listeners && isSet(row, prefix + "saturated");
-        boolean estimated = !listeners && !saturated && row.required(prefix + "low").asLong() > 0 && row.path(prefix + "estimate").isNumber();
+        boolean estimated = !listeners && !saturated && row.path(prefix + "estimate").isNumber();
         JsonNode figure = estimated ? row.path(prefix + "estimate") : count;
         String ends = estimated ? prefix + "estimate_" : prefix;
         long low = row.required(ends + "low").asLong();

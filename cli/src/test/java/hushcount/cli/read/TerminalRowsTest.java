@@ -33,7 +33,7 @@ class TerminalRowsTest {
             'estimate_low': 6000                         | 9,000; 6,000 to 9,900; rough
             'estimate': null, 'saturated': true          | 7,000; 6,900 or more; at least
             'estimate': 99000, 'saturated': true         | 7,000; 6,900 or more; at least
-            'low': 0                                     | 7,000; 0 to 7,100; noise
+            'estimate_low': 0                            | 9,000; 0 to 9,900; noise
             'unconfirmed': true                          | 9,000; 8,500 to 9,900; noise
             'estimate_high': 9901                        | 9,000; 8,500 to 9,901; fair
             'count': null                                | unknown
