@@ -345,6 +345,9 @@ That message did leave out that an empty topic needs `--from`. It now says so, a
 The same reader looked for other dependence on order or speed, and found one: a case that waits only 10 s for Kafka could be the first to use transactions, whose log Kafka then has to create. The class now uses them once at its start.
 No second reader has checked these two additions.
 
+`ReplicationTest.oneSeededMemberStartsTheGroup` now tells the two members without the seed that they never took part. Unmarked, they are exactly [L106](bugs/L106.md)'s two emptied copies, which must stop the group. Its checks are the same. So it is with the lone member of `FailedReadsTest.aChildsFirstStateOutlastsFailedReads`.
+`LedgerServiceTest`'s case for a node that was down when a child was listed expected it to open the child without a mark. Since [H91](bugs/H91.md) it must not open the child at all until its parent is confirmed, and still has no mark.
+`ControllerBackupTest.aReplacedFirstNodeIsRefusedFromTheRestoreOn` demanded that the node leave the roster at once, which [S40](bugs/S40.md) had rejected. It now demands that its certificates be retired, and `TotalLossIT` that a holder of the old one is refused.
 `MissedDeadlineTest` was the expected failure of [N10](bugs/N10.md). It asked padding alone to hide the difference, which no padding can, and is replaced by `TokenLimitsTest`.
 In `names.test.js`, the unlisted region `se` among regions in capitals is now read as `SE`: the test had pinned a case of [G10](bugs/G10.md). In `dashboard.test.js`, bars without estimates now have the legend "Published count, after caps" ([G12](bugs/G12.md)).
 
@@ -372,3 +375,6 @@ The author of the fix wrote this. No second reader has checked it.
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
 
 Tables and the dashboard now show one figure for each row, so `TerminalRowsTest` was written anew, and the browser tests that read "Published count", `±` or "saturated" now read that figure, its interval and its quality.
+
+The simulation's disaster `TWO_COPIES_LOST` now counts a node whose archive was damaged earlier among its two victims. A seed had damaged a closed day on one node, unseen, and then emptied the other two, so that all three copies
+were gone and `status` rightly asked for a restore. The seeds and the checks are the same. No second reader has checked this change.

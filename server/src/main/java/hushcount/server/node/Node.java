@@ -8,14 +8,18 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ledger.LedgerLimits;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.host.RatisHost;
 import hushcount.server.store.FileIdentity;
+import hushcount.server.store.SystemCalls;
+import hushcount.server.tls.NodeCredentials;
 import hushcount.server.tls.TlsFiles;
 import hushcount.server.view.Worker;
 import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,14 +65,20 @@ public final class Node implements AutoCloseable {
         SSLContext tls = certificates.context();
         PrometheusRegistry metrics = new PrometheusRegistry();
         PeerNetwork peers = running.keep(new PeerNetwork(self.id(), new InetSocketAddress(host, self.peerPort()), tls));
+        peers.registerWithCaller(
+                PeerMethod.RENEW_CERTIFICATE,
+                (caller, request) -> caller.equals(self.id())
+                        ? CompletableFuture.supplyAsync(() -> install(request, directory), Environment.SYSTEM::spawn)
+                        : CompletableFuture.failedFuture(new IOException("it takes a certificate of " + self.id())));
         Lanes lanes = new Lanes();
         Services services = running.keep(new Services(
                 Environment.SYSTEM,
+                SystemCalls::isClockSynchronized,
                 directory,
                 config,
                 TlsFiles.authorityKey(directory.tls()),
                 peers,
-                peers::know,
+                peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
                 LedgerLimits.ifSwitchedOn(),
@@ -104,6 +114,15 @@ public final class Node implements AutoCloseable {
                 config.genesis().clusterId(),
                 Program.VERSION,
                 self.port());
+    }
+
+    private static byte[] install(byte[] credentials, NodeDirectory directory) {
+        try {
+            Json.read(credentials, NodeCredentials.class).writeTo(directory.tls());
+            return new byte[0];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Only a start creates all that the services need, and tells them what they have lost. */

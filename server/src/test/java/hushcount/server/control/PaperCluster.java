@@ -9,6 +9,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -31,7 +32,6 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
-import hushcount.wire.Program;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,6 +66,7 @@ public final class PaperCluster {
     public final Set<String> putOff = new HashSet<>();
 
     final Map<String, NodeReport.ControllerCopy> controllerCopies = new HashMap<>();
+    public final Map<String, NodeRelease> releases = new HashMap<>();
     public final Set<String> failedDisks = new HashSet<>();
     public final Set<String> fullDisks = new HashSet<>();
     /** For each node named, the last minute that its counters save. */
@@ -189,7 +190,7 @@ public final class PaperCluster {
                 nodeReports.hear(
                         new NodeReport(
                                 node,
-                                Program.VERSION,
+                                releases.getOrDefault(node, NodeRelease.NEWEST),
                                 List.of(),
                                 fullDisks.contains(node),
                                 failedDisks.contains(node),

@@ -3,6 +3,7 @@ package hushcount.simulation.raft;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -255,6 +256,11 @@ final class ModelReplica implements Replica {
     @Override
     public boolean restsOnCopies() {
         return gate.restsOnCopies();
+    }
+
+    @Override
+    public Continuity continuity() {
+        return gate.continuity();
     }
 
     @Override

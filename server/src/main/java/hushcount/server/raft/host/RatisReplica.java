@@ -1,6 +1,7 @@
 package hushcount.server.raft.host;
 
 import hushcount.env.Environment;
+import hushcount.server.raft.Continuity;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -156,6 +157,11 @@ final class RatisReplica implements Replica {
     @Override
     public boolean restsOnCopies() {
         return parts.gate().restsOnCopies();
+    }
+
+    @Override
+    public Continuity continuity() {
+        return parts.gate().continuity();
     }
 
     @Override

@@ -61,6 +61,8 @@ public final class RatisRun implements MachineDriver.Run {
     private final Signal loaderMayGoOn = new Signal(Environment.SYSTEM);
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
+    /** The last term in which this run was the leader. */
+    private volatile long ledTerm = -1;
 
     public RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
@@ -109,6 +111,10 @@ public final class RatisRun implements MachineDriver.Run {
 
     @Override
     public void elected() {
+        long term = term();
+        if (division.getInfo().isLeader() && term() == term) {
+            ledTerm = term;
+        }
         parts.pool().execute(this::passOnLead);
     }
 
@@ -361,6 +367,11 @@ public final class RatisRun implements MachineDriver.Run {
         return reached;
     }
 
+    /** After {@link #stop}. See {@link EntryLog#lastAcknowledged}. */
+    public TermIndex lastAcknowledged() {
+        return log.lastAcknowledged(ledTerm);
+    }
+
     private void awaitBriefly(BooleanSupplier condition) throws InterruptedException {
         long deadline = System.nanoTime() + link.tuning().patience().toNanos();
         while (!condition.getAsBoolean() && System.nanoTime() < deadline) {
@@ -377,7 +388,8 @@ public final class RatisRun implements MachineDriver.Run {
     private CompletableFuture<Boolean> couldLead(String node) {
         long nearEnough = Math.max(0, log.getNextIndex() - 1 - HANDOVER_LAG_ENTRIES);
         return link.standing(node, 0)
-                .thenApply(answer -> answer.filter(to -> to.gate() == GateState.OPEN && to.appliedIndex() >= nearEnough)
+                .thenApply(answer -> answer.filter(
+                                to -> !to.stuck() && to.gate() == GateState.OPEN && to.appliedIndex() >= nearEnough)
                         .isPresent());
     }
 
