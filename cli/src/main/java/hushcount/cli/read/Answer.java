@@ -19,8 +19,10 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         ROUGH("the interval reaches further than 30% from the figure."),
         AT_LEAST("the count after caps. They may have refused most events, or there are too few to measure how many."),
         NOISE("noise alone could give this figure."),
-        DELAYED("many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
-        UNKNOWN("a key is not listed and so not published, a sum's keys share events, or an estimate could be several times off."),
+        DELAYED(
+                "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
+        UNKNOWN(
+                "a key is not listed and so not published, a sum's keys share events, or an estimate could be several times off."),
         ROSE("at most 1 in 20 of the rows that rose or fell is expected to be chance."),
         FELL(ROSE.meaning),
         UNCLEAR("the movement may be noise.");
@@ -51,7 +53,8 @@ record Answer(JsonNode figure, String interval, Quality quality) {
             return new Answer(count, "", Quality.UNKNOWN);
         }
         boolean saturated = !listeners && isSet(row, prefix + "saturated");
-        boolean estimated = !listeners && !saturated && row.path(prefix + "estimate").isNumber();
+        boolean estimated =
+                !listeners && !saturated && row.path(prefix + "estimate").isNumber();
         JsonNode figure = estimated ? row.path(prefix + "estimate") : count;
         String ends = estimated ? prefix + "estimate_" : prefix;
         long low = row.required(ends + "low").asLong();
@@ -69,7 +72,10 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         } else {
             quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
         }
-        return new Answer(figure, saturated ? String.format(Locale.ROOT, "%,d or more", Math.max(0, low)) : range(low, high), quality);
+        return new Answer(
+                figure,
+                saturated ? String.format(Locale.ROOT, "%,d or more", Math.max(0, low)) : range(low, high),
+                quality);
     }
 
     private static Answer ofMover(JsonNode row) {
@@ -83,7 +89,12 @@ record Answer(JsonNode figure, String interval, Quality quality) {
             quality = row.path("moved").isBoolean() ? Quality.UNCLEAR : Quality.UNKNOWN;
         }
         JsonNode low = row.path("movement_low");
-        return new Answer(movement, low.isNumber() ? range(low.asLong(), row.required("movement_high").asLong()) : "", quality);
+        return new Answer(
+                movement,
+                low.isNumber()
+                        ? range(low.asLong(), row.required("movement_high").asLong())
+                        : "",
+                quality);
     }
 
     private static boolean isSet(JsonNode row, String flag) {

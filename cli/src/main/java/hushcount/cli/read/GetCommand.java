@@ -114,7 +114,8 @@ public final class GetCommand implements Callable<Integer> {
             paramLabel = "COLUMNS",
             split = ",",
             hideParamSyntax = true,
-            description = "A sum for each value of these columns of the stored catalogue or the file, such as album, or of a key field that you leave out, such as region or type.")
+            description =
+                    "A sum for each value of these columns of the stored catalogue or the file, such as album, or of a key field that you leave out, such as region or type.")
     List<String> groupBy = new ArrayList<>();
 
     @Option(names = "--sum", description = "Only the sum over all of the keys.")

@@ -19,8 +19,9 @@ record TerminalRows(List<JsonNode> rows, boolean listeners) {
     /** Answers end with the catalogue's columns, and a reader looks for them first. */
     private static final List<String> NAMES = List.of("title", "artist");
     /** The columns that an {@link Answer} sums up. */
-    private static final Pattern FIGURES = Pattern.compile("count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)"
-            + "|movement(_low|_high)?|moved|listed|unconfirmed|delayed(_as_of)?");
+    private static final Pattern FIGURES =
+            Pattern.compile("count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)"
+                    + "|movement(_low|_high)?|moved|listed|unconfirmed|delayed(_as_of)?");
 
     Table table() {
         boolean gaps = hasGaps();
@@ -63,8 +64,10 @@ record TerminalRows(List<JsonNode> rows, boolean listeners) {
                 .distinct()
                 .sorted()
                 .forEach(quality -> notes.add(quality.explained()));
-        if (anyHas("listed") && rows.stream().noneMatch(row -> row.path("listed").asBoolean(false))) {
-            notes.add("No key here is listed. One that nobody played reads as noise too, so check the spelling, as of GB for UK.");
+        if (anyHas("listed")
+                && rows.stream().noneMatch(row -> row.path("listed").asBoolean(false))) {
+            notes.add(
+                    "No key here is listed. One that nobody played reads as noise too, so check the spelling, as of GB for UK.");
         }
         if (hasGaps()) {
             notes.add(

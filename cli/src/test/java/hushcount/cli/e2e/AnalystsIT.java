@@ -166,9 +166,12 @@ class AnalystsIT {
 
     @Test
     void anAlbumBreaksDownByRegionAndByType() {
-        assertThat(rows("get label=Harbour --group-by region", "region", "count")).containsExactly("DE 60", "US 600");
-        assertThat(rows("get track=t2 --group-by type --since 1d", "type", "change")).containsExactly("play 150", "skip 0");
-        assertThat(rows("get label=Harbour --group-by album,type --per 1w", "type", "change")).containsExactly("play 700", "skip 90");
+        assertThat(rows("get label=Harbour --group-by region", "region", "count"))
+                .containsExactly("DE 60", "US 600");
+        assertThat(rows("get track=t2 --group-by type --since 1d", "type", "change"))
+                .containsExactly("play 150", "skip 0");
+        assertThat(rows("get label=Harbour --group-by album,type --per 1w", "type", "change"))
+                .containsExactly("play 700", "skip 90");
         assertThat(run("get label=Harbour --group-by region").ok()).containsPattern("US +[0-9]+ +[0-9]+ (to|or) ");
         run("get label=Harbour --group-by region,type").failsWith("match no key");
     }

@@ -23,7 +23,11 @@ class TerminalRowsTest {
     }
 
     private static List<String> lines(TerminalRows rows) {
-        return rows.table().toString().lines().map(line -> line.strip().replaceAll("  +", "; ")).toList();
+        return rows.table()
+                .toString()
+                .lines()
+                .map(line -> line.strip().replaceAll("  +", "; "))
+                .toList();
     }
 
     @ParameterizedTest
@@ -54,7 +58,9 @@ class TerminalRowsTest {
                 'change': 500, 'change_low': 400, 'change_high': 600, 'change_estimate': null, 'change_saturated': true,
                 'change_since': 'then', 'missing_minutes': 40""";
         assertThat(lines(of(change)))
-                .containsExactly("track; change; 95% interval; quality; change_since; missing_minutes", "t; 500; 400 or more; at least; then; 40");
+                .containsExactly(
+                        "track; change; 95% interval; quality; change_since; missing_minutes",
+                        "t; 500; 400 or more; at least; then; 40");
         assertThat(of(change).notes()).anyMatch(note -> note.contains("only part of its period"));
         assertThat(lines(of(change + ", 'delayed': true")).getLast()).contains("delayed");
     }
@@ -67,12 +73,15 @@ class TerminalRowsTest {
             'movement': null, 'moved': null, 'saturated': true                                       | unknown
             """)
     void aMoverSaysWhichWayItWentOrWhyThatIsNotKnown(String row, String shown) {
-        assertThat(lines(new TerminalRows(List.of(json("{" + row + "}")), false))).endsWith(shown);
+        assertThat(lines(new TerminalRows(List.of(json("{" + row + "}")), false)))
+                .endsWith(shown);
     }
 
     @Test
     void aKeyThatIsUnconfirmedTodayMayHaveAClearWeek() {
-        assertThat(lines(of("'unconfirmed': true, 'change': 900, 'change_low': 880, 'change_high': 920")).getLast()).contains("good");
+        assertThat(lines(of("'unconfirmed': true, 'change': 900, 'change_low': 880, 'change_high': 920"))
+                        .getLast())
+                .contains("good");
     }
 
     @Test

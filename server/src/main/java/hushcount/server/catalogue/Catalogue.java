@@ -206,8 +206,7 @@ public final class Catalogue {
                 && find(0, row.item)
                         .takeWhile(earlier -> earlier < offset)
                         .mapToObj(this::rowAt)
-                        .noneMatch(earlier ->
-                                earlier.item.equals(row.item) && earlier.has(wanted) && shows(earlier));
+                        .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted) && shows(earlier));
     }
 
     public Stream<String> items() {

@@ -30,7 +30,8 @@ public record Scope(Map<String, List<String>> where, String today) {
     private boolean covers(Catalogue.Row row, String itemField) {
         for (Map.Entry<String, List<String>> condition : where.entrySet()) {
             String name = condition.getKey();
-            String value = name.equals(itemField) ? row.item() : Catalogue.DETAILS.contains(name) ? row.get(name) : null;
+            String value =
+                    name.equals(itemField) ? row.item() : Catalogue.DETAILS.contains(name) ? row.get(name) : null;
             if (value != null && !condition.getValue().contains(value)) {
                 return false;
             }
@@ -58,7 +59,8 @@ public record Scope(Map<String, List<String>> where, String today) {
             return true;
         }
         Map<String, String> details = detailsIn(key, whole);
-        return rowsByItem(key, details, whole).anyMatch(rows -> rows.stream().anyMatch(row -> shows(row, whole.field())))
+        return rowsByItem(key, details, whole)
+                        .anyMatch(rows -> rows.stream().anyMatch(row -> shows(row, whole.field())))
                 && rowsByItem(key, details, whole)
                         .allMatch(rows -> rows.stream().anyMatch(row -> covers(row, whole.field())));
     }

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.read.FieldValues;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -9,6 +8,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.read.Access;
+import hushcount.server.read.FieldValues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.PrivacyReport;

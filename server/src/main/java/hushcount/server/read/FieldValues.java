@@ -42,7 +42,10 @@ public final class FieldValues {
             }
         }
         if (values.isEmpty()) {
-            throw new Refusal(404, "No key with a %s is listed yet, so its values are not known. Give them in the keys.".formatted(field));
+            throw new Refusal(
+                    404,
+                    "No key with a %s is listed yet, so its values are not known. Give them in the keys."
+                            .formatted(field));
         }
         return List.copyOf(values);
     }

@@ -231,11 +231,10 @@ public final class Listings {
         List<byte[]> keys = listedOnAnyDay(stop, selection, filter, bridge);
         // A key that was listed only yesterday is looked up today like one that the analyst named.
         room.admitLookUp(keys.size());
-        return inRuns(keys, stop, bridge).stream()
-                .flatMap(some -> {
-                    RowReadings readings = new RowReadings(lookUp, room, catalogue, List.of(stop), some);
-                    return readings.all().onClose(() -> room.reuse(readings.heapBytes()));
-                });
+        return inRuns(keys, stop, bridge).stream().flatMap(some -> {
+            RowReadings readings = new RowReadings(lookUp, room, catalogue, List.of(stop), some);
+            return readings.all().onClose(() -> room.reuse(readings.heapBytes()));
+        });
     }
 
     private static List<List<byte[]>> inRuns(List<byte[]> keys, Stop stop, Bridge bridge) {

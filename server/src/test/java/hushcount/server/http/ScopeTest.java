@@ -68,7 +68,8 @@ class ScopeTest extends WithStagedNode {
                     each(
                             inJson(KEYS),
                             "{'keys':[%s]}",
-                            "{'group_by':['album'],'keys':[%s]}", "{'group_by':['region'],'keys':[%s]}",
+                            "{'group_by':['album'],'keys':[%s]}",
+                            "{'group_by':['region'],'keys':[%s]}",
                             "{'keys':[{'track':'own'},%s]}"),
             "POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}"),
             "POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}"),
@@ -215,7 +216,9 @@ class ScopeTest extends WithStagedNode {
         grant("albums", new Grant(Map.of("album", List.of("Secret Album", "Absent Album")), null, null));
 
         assertThat(get("single", "/v1/counts?artist=Bo&region=US").refusal())
-                .isEqualTo(get("single", "/v1/counts?artist=Zed&region=US").refusal().replace("Zed", "Bo"));
+                .isEqualTo(get("single", "/v1/counts?artist=Zed&region=US")
+                        .refusal()
+                        .replace("Zed", "Bo"));
         assertThat(get("single", "/v1/counts?artist=Ada&region=US").status()).isEqualTo(200);
         assertThat(get("albums", "/v1/counts?album=Secret+Album").status())
                 .isEqualTo(get("albums", "/v1/counts?album=Absent+Album").status());

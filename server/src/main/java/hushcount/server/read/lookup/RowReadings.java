@@ -37,7 +37,11 @@ public final class RowReadings {
             if (stop.spans().size() > 1) {
                 Bridge bridge = new Bridge(stop, shown.keys(), catalogue);
                 if (keys.stream().anyMatch(bridge::carries)) {
-                    room.admitLookUp(Math.toIntExact(keys.stream().filter(bridge::carries).flatMap(bridge::partsOf).limit(Readings.MOST_VALUES).count()));
+                    room.admitLookUp(Math.toIntExact(keys.stream()
+                            .filter(bridge::carries)
+                            .flatMap(bridge::partsOf)
+                            .limit(Readings.MOST_VALUES)
+                            .count()));
                     bridged.put(position, new BridgedChanges(lookUp, room, stop, shown, keys, bridge));
                     direct.set(position, new Stop(stop.release(), null));
                 }
