@@ -374,6 +374,8 @@ The author of the fix wrote this. No second reader has checked it.
 | `AuditTest` | The target's events are two minutes late, and the exact shift includes the delays' keys. Its limits are the same. |
 | `ReadTest`, `CatalogueTest`, `PeriodsTest` | The expected columns include the new ones. |
 
+Tables and the dashboard now show one figure for each row, so `TerminalRowsTest` was written anew, and the browser tests that read "Published count", `±` or "saturated" now read that figure, its interval and its quality.
+
 ## With [version 4 of the estimator](span-estimator.md)
 
 The author of the change wrote this. No second reader has checked it.

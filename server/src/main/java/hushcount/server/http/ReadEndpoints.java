@@ -8,6 +8,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.read.Access;
+import hushcount.server.read.FieldValues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.PrivacyReport;
@@ -269,6 +270,15 @@ final class ReadEndpoints {
 
     private LookUps lookUps(Exchange exchange, KeyListBody body, int minute) {
         ReadRoom room = new ReadRoom(exchange);
+        body.spreadOver(name -> {
+            Release release = releases.at(minute);
+            if (!FieldValues.qualifies(name, release)) {
+                return List.of();
+            }
+            room.reserve(DOWNLOAD_HEAP_BYTES);
+            room.takeTurn();
+            return FieldValues.of(name, release, listings(exchange, release));
+        });
         // The blocks that the body was joined from are gone.
         room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());
         return access.lookUps(exchange.token(), minute, room);

@@ -69,6 +69,7 @@ class ScopeTest extends WithStagedNode {
                             inJson(KEYS),
                             "{'keys':[%s]}",
                             "{'group_by':['album'],'keys':[%s]}",
+                            "{'group_by':['region'],'keys':[%s]}",
                             "{'keys':[{'track':'own'},%s]}"),
             "POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}"),
             "POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}"),
@@ -115,6 +116,7 @@ class ScopeTest extends WithStagedNode {
         node.counters.play(9000, 3, "Rival Album");
         node.counters.play(9000, 3, "Secret Album");
         node.counters.play(9000, 4, "US");
+        node.counters.play(9000, 0, "rival", "JP");
     }
 
     private void play(int perMinute, String... tracks) {
@@ -205,6 +207,21 @@ class ScopeTest extends WithStagedNode {
         assertThat(column("germany", "/v1/top", "track")).containsExactly("ahead", "guest", "own", "rival", "secret");
         assertThat(column("germany", "/v1/top", "region")).containsExactly("DE");
         assertThat(get("germany", "/v1/counts?track=own").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aScopeOfKeyFieldsTellsNoGuessFromAnUnknownName() throws Exception {
+        addRivals();
+        grant("single", new Grant(Map.of("track", List.of("own")), null, null));
+        grant("albums", new Grant(Map.of("album", List.of("Secret Album", "Absent Album")), null, null));
+
+        assertThat(get("single", "/v1/counts?artist=Bo&region=US").refusal())
+                .isEqualTo(get("single", "/v1/counts?artist=Zed&region=US")
+                        .refusal()
+                        .replace("Zed", "Bo"));
+        assertThat(get("single", "/v1/counts?artist=Ada&region=US").status()).isEqualTo(200);
+        assertThat(get("albums", "/v1/counts?album=Secret+Album").status())
+                .isEqualTo(get("albums", "/v1/counts?album=Absent+Album").status());
     }
 
     @Test
