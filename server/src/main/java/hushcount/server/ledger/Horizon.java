@@ -29,9 +29,15 @@ final class Horizon {
     record Outlook(NavigableMap<Integer, Long> latenessMillisByDay, List<List<String>> groups) {
         static Outlook of(View view, List<List<String>> shards) {
             NavigableMap<Integer, Long> lateness = new TreeMap<>();
-            view.schedule().days().forEach(day -> lateness.put(day.number(), day.lateness().toMillis()));
+            view.schedule()
+                    .days()
+                    .forEach(day -> lateness.put(day.number(), day.lateness().toMillis()));
             List<String> controller = view.topology().roster().controller().members();
-            return new Outlook(lateness, Stream.concat(shards.stream(), Stream.of(controller)).distinct().toList());
+            return new Outlook(
+                    lateness,
+                    Stream.concat(shards.stream(), Stream.of(controller))
+                            .distinct()
+                            .toList());
         }
 
         int firstKeptDay(OptionalLong now) {

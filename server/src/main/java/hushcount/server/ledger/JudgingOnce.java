@@ -3,13 +3,13 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.raft.RaftHost;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Scratch;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Worker;
-import hushcount.server.store.DayKeys;
-import hushcount.server.view.ClusterClock;
-import hushcount.server.view.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +43,15 @@ final class JudgingOnce implements AutoCloseable {
     private long sweptNanos;
 
     /** Starts at once. The collection is a live view. */
-    JudgingOnce(Environment env, Genesis genesis, LedgerLimits limits, RaftHost raft, ClusterView cluster, ClusterClock clock, Path directory, Collection<Copy> copies) {
+    JudgingOnce(
+            Environment env,
+            Genesis genesis,
+            LedgerLimits limits,
+            RaftHost raft,
+            ClusterView cluster,
+            ClusterClock clock,
+            Path directory,
+            Collection<Copy> copies) {
         this.cluster = cluster;
         this.directory = directory;
         horizon = new RememberedHorizon(env, clock, directory);

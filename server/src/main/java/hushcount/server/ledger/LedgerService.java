@@ -107,7 +107,8 @@ public final class LedgerService implements AutoCloseable {
         this.disk = disk;
         ids = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
-        once = judgeOnce.map(limits -> new JudgingOnce(env, genesis, limits, raft, cluster, clock, directory, copies.values()));
+        once = judgeOnce.map(
+                limits -> new JudgingOnce(env, genesis, limits, raft, cluster, clock, directory, copies.values()));
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,

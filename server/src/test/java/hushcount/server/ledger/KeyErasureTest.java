@@ -102,7 +102,9 @@ class KeyErasureTest {
         ledgers.close();
         String id = new String(new ByteWriter().writeLong(LISTENER).toByteArray(), ISO_8859_1);
         for (Path file : Directories.filesUnder(root)) {
-            assertThat(Files.readString(file, ISO_8859_1).contains(id)).as("%s is plain", file).isFalse();
+            assertThat(Files.readString(file, ISO_8859_1).contains(id))
+                    .as("%s is plain", file)
+                    .isFalse();
         }
     }
 

@@ -119,11 +119,13 @@ class EncryptedLogTest {
     private void log(int day) {
         byte[] entry = NumberList.entry(whole(day), 9001);
         ByteBuffer.wrap(entry).put(entry.length - SECRET.length(), SECRET.getBytes(US_ASCII));
-        group.await("an entry of day " + day, () -> group.node(group.leader())
-                .replica()
-                .propose(entry)
-                .handle((_, failure) -> failure == null)
-                .join());
+        group.await(
+                "an entry of day " + day,
+                () -> group.node(group.leader())
+                        .replica()
+                        .propose(entry)
+                        .handle((_, failure) -> failure == null)
+                        .join());
     }
 
     private Stream<Long> numbersOf(String node) {
