@@ -19,6 +19,30 @@ release was withheld.
 
 The wait is that of the Java client's slowest batch. [The journal](fault-checker.md#earlier-runs) has the earlier runs.
 
+### While 4.0.0 was built
+
+A model that had written none of the code ran these on eight cores of a machine whose load was three to seven times its cores, so it judged answers and not waits. **None broke a promise.** All used the ledger in which every deciding copy judges.
+Those named by their caps used a recorder of their own, with about 1,500 new events a second over HTTP and three Java clients, and every kind of read. It kills, stops, pauses and cuts off one, two or all nodes, and empties or puts back one disk.
+Meanwhile it adds two or three nodes, which splits each ledger shard in four, and drains one. It also checked that `unconfirmed` never changes, and that `delayed` is the same for the same `delayed_as_of`. No read met a rate limit.
+
+| Commit | Run | Seed | Faults | Events | Clock |
+|---|---|---|---|---|---|
+| 5251681a | 3,000 points, heavy listeners, two rollups | 101 | 8 | 282,000 | Across midnight |
+| 5251681a | Self-set caps, two rollups, real noise | 102 | 8 | 305,000 | Past midnight plus the lateness |
+| 5251681a | `bench/run faults`, `large.toml`, four nodes | 103 | 9, and the rollback | 184,000 acknowledged | Past midnight plus the lateness |
+| 5251681a | Self-set caps for 3,000 events a listener, two rollups | 104 | 11 | 378,000 | Across midnight |
+| 5251681a | 600 points and then 2,000 spaced, two rollups | 105 | 10 | 385,000 | Past midnight plus a lateness of 12 hours; it fell short of the second midnight |
+| 5251681a | Known keys preferred, a catalogue, real noise | 106 | 11 | 331,000 | Past midnight plus the lateness |
+| 5251681a | Saturation: 250,000 events a second with one hot key, all sent twice | | Two nodes of four paused every 7 s | 15.0 million | One minute |
+| 5251681a | 3,000 points, three nodes growing to five, all sent twice | | 4 kills | 10.4 million | 40 minutes |
+| ea71deaa | 1,200 points, two rollups, real noise | 107 | 13 | 333,000 | The real one |
+| ea71deaa | `bench/run faults --mode noisy` | 109 | 6, and the rollback | 150,000 acknowledged | Across midnight |
+| ea71deaa | 3,000 points, heavy listeners, two rollups | 110 | 11 | 351,000 | Past midnight plus the lateness |
+| 9cdfa33c | Self-set caps, two rollups | 108 | 11 | 292,000 | Across midnight |
+| 9cdfa33c | Self-set caps, two rollups, real noise | 111 | 7 | 211,000 | Across midnight |
+
+The last five have stored format 4. The two largest runs compare each event's two verdicts and the eight largest counts, not every value. Acknowledgements stalled for up to 32 s.
+
 ## On separate machines
 
 [Results](../docs/results.md#faults-on-separate-machines) has the newest runs.
