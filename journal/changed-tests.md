@@ -353,7 +353,7 @@ In `names.test.js`, the unlisted region `se` among regions in capitals is now re
 
 ## Files, pipes and connectors in 4.0.0
 
-No second reader has checked these.
+These were checked by [a second reader](#a-second-reading-for-400).
 
 | Test | Change | Why |
 |---|---|---|
@@ -364,7 +364,7 @@ No second reader has checked these.
 
 ## With the marks of [G6](bugs/G6.md) and [G8](bugs/G8.md)
 
-The author of the fix wrote this. No second reader has checked it.
+The author of the fix wrote this, and [a second reader](#a-second-reading-for-400) checked it.
 
 | Test | Change |
 |---|---|
@@ -378,7 +378,7 @@ Tables and the dashboard now show one figure for each row, so `TerminalRowsTest`
 
 ## With [version 4 of the estimator](span-estimator.md)
 
-The author of the change wrote this. No second reader has checked it.
+The author of the change wrote this, and [a second reader](#a-second-reading-for-400) checked it.
 
 | Test | Change |
 |---|---|
@@ -390,4 +390,28 @@ The author of the change wrote this. No second reader has checked it.
 | `TallyRuleTest`, `NeighboursTest` | They allow for the sixth tier. |
 
 The simulation's disaster `TWO_COPIES_LOST` now counts a node whose archive was damaged earlier among its two victims. A seed had damaged a closed day on one node, unseen, and then emptied the other two, so that all three copies
-were gone and `status` rightly asked for a restore. Another did the same to a ledger's snapshot, so the rule holds for any damaged file. The seeds and the checks are the same. No second reader has checked this change.
+were gone and `status` rightly asked for a restore. Another did the same to a ledger's snapshot, so the rule holds for any damaged file. The seeds and the checks are the same.
+
+## A second reading for 4.0.0
+
+A model that had written none of it read every change to an existing test, simulated fault and checker from `404420b2` to `e4b4bba4`. No seed was swapped for another.
+
+| Test | Verdict |
+|---|---|
+| `CalibrationTest` | It had stopped holding the newest rules' noise and thresholds against the independent model. That is **restored**, with the keys' 99.6% of the budget. |
+| `OpenPipeTest`, a stray quote | Nothing checked any more that the rows after it are all read without `--one-line-rows`. That is **restored** in `PausedPipeTest`. It stays **weaker** on time: they wait for 4 KiB, where they waited for 5 s. |
+| `SimulatedEstimatesTest`, 200 listeners | **Weaker** for version 4, whose interval is wider there. It must still hold the raw count. `EstimatorTest`'s other cases all remain, but those of arithmetic pin only version 3. |
+| `ReadWorkTest`, later releases | **Weaker:** nothing now demands that a top which follows a top skips the earlier spans. The case that guards privacy is the same. |
+| `HeavyDayTest`, the small catalogue | Another workload, with the same limits. The forecast at an epsilon of 12 is no longer checked. |
+| `aKeyThatAFewBotsLoopIsFlagged` | Deleted. It was expected to fail, so no check is lost, and the README states the limit. The bug was not fixed. |
+| `MissedDeadlineTest` | Deleted, and it too was expected to fail. `TokenLimitsTest` checks a calculation from measured times, not the padding. |
+| `TWO_COPIES_LOST` | **Narrower,** and changed twice after a seed failed. The old one was wrong, since it demanded recovery from three lost copies. A node stays a preferred victim even once its damage is mended, so fewer survivors have ever been damaged. |
+| `Cli`, ten minutes for `replay` | **Looser** than the two of 3.0.0. It guards against a hang, and no test asserts on that time. |
+| `ReplicationTest`, `FailedReadsTest`, `LedgerServiceTest` | Narrower or reversed, as the fixes of L106 and H91 require. `MissedSplitTest` demands the stop, and no loss. |
+| The simulation's `ModelLeader` | It passes over a member whose disk hangs. The real host was changed for the same case ([H92](bugs/H92.md)), so the model hides nothing. |
+| The simulation's check of P1, `ControllerBackupTest`, `TotalLossIT`, `AuditTest`, `AccountantTest`, `CapRuleTest`, `TallyRuleTest`, `EstimateErrorsTest` | As strict or stricter. |
+| `TerminalRowsTest`, the browser tests and the rest | As strict, for the new wording, columns and signatures. |
+
+**The queue that runs the tests** was tried on classes that fail in every way that came to mind: in a set-up, a clean-up, an initializer, a nested, repeated or generated test, by a Java `assert`, by running out of memory, by exiting or halting with 0,
+and by not being compiled. It reported each. It silently left out classes with other names that Maven runs, such as `FooTests`, of which there were none. It now runs every file that declares a test.
+It still leaves out a second top-level class in a file, and no test has one.
