@@ -106,7 +106,8 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
 1. Run the fault checker on more seeds, on five nodes, with `--ordeals` and `--bulk`, and all of `bin/test -Dlong`, with the switch on.
 2. A failed audit stops only the copy that made the checkpoint, and only until its process restarts. The others go on feeding the counters until their own checkpoints. The controller must withhold the release as soon as one copy reports it. No test covers this path yet.
    No checkpoint is forced at a day's end, so its last effects are erased unaudited, and a quiet shard may never be audited. `RowChecker` skips the rows of tallies, activity and delays, though most follow from the logged cap states.
-3. A node that restarts without a controller has no view, and so erases nothing ([N14](bugs/N14.md)). It needs a stored horizon, and then `RaftHost.destroyKeysBefore`.
+3. A start reads the whole snapshot through, id files included, so it cannot meet the targets for a restart. Checking only sizes was tried and taken back: in the simulation a damaged outbox
+   stayed hidden, its copy counted as sound, and `declare-lost` then had no sound survivor. Read the files in the background after a start instead, and report the copy as `starting` until that is done.
 4. An older format's snapshot and log are not encrypted. `UpgradingMachine` erases them only with a leader, and does not fold. It has no guard for memory either, though all three copies now load that day.
 5. A whole shard's files are copied to a member that missed more than the log holds, and copying reads them through. Fetch only those that it lacks.
 6. The controller still plans by the old model. It names a storing copy, which the new machine ignores but the feed avoids, and `status` warns about it. Moves go by `neededBytes` and a rule of thumb for the disk, where they should go by `ShardFiles.diskBytes`. `CapPlanner` and `plan` use `ListenerBytes`.
@@ -120,7 +121,7 @@ role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move 
 **Speed, none of it tried**
 
 - Find the leader's cost with many light listeners first: `bench/run judging-once --kind ORDINARY`.
-- No wait after a fault has been measured at size. A restart no longer reads the snapshot through, except for a sole member, and a lead is handed only to a copy that has finished warming up.
+- No wait after a fault has been measured at size. A lead is handed only to a copy that has finished warming up.
 - Both followers stay warm if there is room. Warming one would halve that cost, but elections would have to favour it.
 - A round waits for all slots, and its look-ups do not overlap with the judging of the round before.
 - Each entry is copied twice as it is encoded, and its buffers are new. Rows are not summed before they are logged.

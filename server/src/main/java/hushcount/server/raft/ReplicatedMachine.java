@@ -41,8 +41,8 @@ public interface ReplicatedMachine {
     default void check() throws IOException {}
 
     /**
-     * Whether a snapshot only links to the files that are the machine's state, and whose blocks it checks as it reads them. Then
-     * a snapshot costs little however large it is, a start need not read it through, and memory cannot replace damaged files.
+     * Whether a snapshot only links to the files that are the machine's state. Then a snapshot costs little however large it
+     * is, and memory cannot replace damaged files.
      */
     default boolean keepsStateInFiles() {
         return false;

@@ -49,7 +49,6 @@ public final class ReplicaFiles {
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
     private volatile boolean snapshotChecked;
     private volatile boolean suspect;
-    private volatile boolean wasRestored;
     /** Found while the replica ran, and left for the next recovery. */
     private volatile @Nullable DamagedFileException snapshotDamage;
 
@@ -109,17 +108,14 @@ public final class ReplicaFiles {
 
     /** Reads the snapshot through, unless that has been done since it was found, written or copied. */
     public void checkSnapshot() throws IOException {
-        useSnapshot(true, _ -> {});
+        useSnapshot(_ -> {});
     }
 
     public void restore(ReplicatedMachine machine) throws IOException {
         if (snapshot().isEmpty()) {
             machine.reset();
         }
-        // A later load follows a failure, which may have been the machine's finding of damage.
-        boolean readsAll = wasRestored || !machine.keepsStateInFiles();
-        wasRestored = true;
-        useSnapshot(readsAll, machine::restore);
+        useSnapshot(machine::restore);
     }
 
     /** Something could not be read, so the next recovery checks everything. */
@@ -285,17 +281,15 @@ public final class ReplicaFiles {
         mark.noteSynced(index);
     }
 
-    private void useSnapshot(boolean readsAll, CheckedConsumer<Path, IOException> use) throws IOException {
+    private void useSnapshot(CheckedConsumer<Path, IOException> use) throws IOException {
         Path snapshot = snapshot().orElse(null);
         if (snapshot == null) {
             return;
         }
         try {
-            if (!snapshotChecked && readsAll) {
+            if (!snapshotChecked) {
                 Manifest.verify(snapshot);
                 snapshotChecked = true;
-            } else if (!snapshotChecked) {
-                Manifest.verifySizes(snapshot);
             }
             use.accept(snapshot);
         } catch (UnreadableFileException e) {
