@@ -243,9 +243,15 @@ public final class Snapshotter {
         try {
             Directories.deleteTree(files.draft());
             var capture = driver.capture(Files.createDirectory(files.draft()));
+            // The capture may have waited for the entry that asks for an erasure, and no second snapshot can be taken
+            // at that entry. The request stays, since it may as well have come from a later one.
+            boolean labelsErasure = erases || erasureRequested.get();
             capture.remainder().write();
             SnapshotLabel label = capture.label();
-            label.withErasureAt(erases ? label.index() : files.snapshotLabel().erasureIndex())
+            label.withErasureAt(
+                            labelsErasure
+                                    ? label.index()
+                                    : files.snapshotLabel().erasureIndex())
                     .seal(files.draft());
             if (isErasing()) {
                 files.markErasing();

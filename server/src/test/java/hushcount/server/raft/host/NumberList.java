@@ -37,6 +37,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     public volatile Function<byte[], List<Part>> erasableParts = _ -> List.of();
 
     public volatile @Nullable Thread restoring;
+    public volatile Runnable beforeCapture = () -> {};
     public volatile Remainder beforeWriting = Remainder.NONE;
     public volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
 
@@ -79,6 +80,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
 
     @Override
     public Remainder snapshot(Path directory) {
+        beforeCapture.run();
         List<Long> captured = numbers();
         return () -> {
             beforeWriting.write();

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.server.raft.host.NumberList;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +36,30 @@ class SegmentErasureTest {
             group.await("the entry to be erased", () -> !group.logHolds(cutOff, "listener"));
             group.await("the mark to go", () -> group.files(cutOff, "erasing").isEmpty());
             group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aRoutineSnapshotSaysSoIfAnErasureIsAskedForDuringItsCapture() throws Exception {
+        try (var group = new TestGroup(Rig.ratis(root), "a").startAll()) {
+            var node = group.node(group.leader());
+            var erasureOfFirst = new CompletableFuture<Long>();
+            var captures = new AtomicInteger();
+            node.machine().beforeCapture = () -> {
+                if (captures.incrementAndGet() == 1) {
+                    node.replica().snapshotSoon();
+                    return;
+                }
+                try {
+                    Path label = group.files("a", SnapshotLabel.NAME).getFirst();
+                    erasureOfFirst.complete(
+                            SnapshotLabel.readFrom(label.getParent()).erasureIndex());
+                } catch (IOException e) {
+                    erasureOfFirst.completeExceptionally(e);
+                }
+            };
+            group.await("a second snapshot", () -> group.tryWrite(16 * 1024) && erasureOfFirst.isDone());
+            assertThat(erasureOfFirst.get()).isNotNegative();
         }
     }
 
