@@ -30,3 +30,6 @@ An end-to-end class is given three cores and any other two, since many tests wai
 |---|---|---|
 | Seed 102 of the simulation did not settle | A node whose disk had been freed was passed over for ten minutes | [H71](bugs/H71.md) |
 | `WithholdingIT` got 503 from the surviving node | A node that could not join the controller logged its reason once a minute, also when it had changed. The test waited that minute for the new reason, and the survivor's tokens lapsed meanwhile. | A changed reason is logged within 3 s (`StuckWarnings`). The test is unchanged. |
+| Another seed did not settle | The scenario had destroyed all three copies of a shard | [The scenario was narrowed](changed-tests.md) |
+| `LeaderlessErasureIT` found listeners on a disk | A race in labelling a snapshot | [N21](bugs/N21.md) |
+| `LastingFaultTest` got no acknowledgement | Not known | Open: [H93](bugs/H93.md) |
