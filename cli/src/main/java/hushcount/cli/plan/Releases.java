@@ -11,9 +11,7 @@ import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
-import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +39,6 @@ public final class Releases {
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
     private Map<Long, Double> knownKeys = Map.of();
-    /** Of the key last published. They stay the same for half an hour. */
-    private Waypoints latestWaypoints = Waypoints.NONE;
-
-    private int[] latestMinutes = {};
     private int readableFrom;
     private boolean preferred;
 
@@ -108,8 +102,6 @@ public final class Releases {
 
     int publish(long key, long[] exact) {
         preferred = trial.prefers(key);
-        latestMinutes = new int[0];
-        latestWaypoints = Waypoints.NONE;
         int listed = publishAndList(key, exact);
         readableFrom = calibration.parameters().lookups() == Lookups.ANY ? 0 : listed;
         return listed;
@@ -175,12 +167,7 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        int[] minutes = Estimators.waypointMinutes(calibration.versions(), minute);
-        if (!Arrays.equals(minutes, latestMinutes)) {
-            latestMinutes = minutes;
-            latestWaypoints = Waypoints.of(minutes, at -> at < readableFrom ? null : counts[at]);
-        }
-        return latestWaypoints;
+        return Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]);
     }
 
     private Estimator estimatorFor(int groupOfKey) {
@@ -192,7 +179,7 @@ public final class Releases {
         Estimator estimator = estimators.get(new Group(group, preferred));
         if (estimator == null) {
             estimator = group == groups
-                    ? Estimators.ofEveryone(calibration, 0, keyIndex, tallies(0, group, List.of()), activity())
+                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(new Group(group, preferred), estimator);
         }

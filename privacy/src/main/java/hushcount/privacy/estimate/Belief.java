@@ -1,11 +1,11 @@
 package hushcount.privacy.estimate;
 
 /** A quantity that is known only roughly. */
-public record Belief(double mean, double variance) {
-    public static final Belief UNKNOWN = new Belief(0, Double.POSITIVE_INFINITY);
+record Belief(double mean, double variance) {
+    static final Belief UNKNOWN = new Belief(0, Double.POSITIVE_INFINITY);
 
     /** The normal posterior, except that a measurement over {@code surprise} standard deviations away is followed. */
-    public Belief given(Belief measured, double surprise) {
+    Belief given(Belief measured, double surprise) {
         if (Double.isInfinite(measured.variance)) {
             return this;
         }
@@ -18,15 +18,15 @@ public record Belief(double mean, double variance) {
         return new Belief(mean + weight * gap, weight * measured.variance);
     }
 
-    public Belief within(double least, double most) {
+    Belief within(double least, double most) {
         return new Belief(Math.clamp(mean, least, most), variance);
     }
 
-    public double stddev() {
+    double stddev() {
         return Math.sqrt(variance);
     }
 
-    public static double square(double x) {
+    static double square(double x) {
         return x * x;
     }
 }

@@ -6,7 +6,6 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.estimate.Waypoints;
-import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -100,10 +99,7 @@ final class Expect {
                         reference.published(key, minute),
                         rising && !isHidden(key, since) ? reference.published(key, since) : 0,
                         rising && isHidden(key, since),
-                        Waypoints.of(
-                                Estimators.waypointMinutes(
-                                        day.day().plan().calibration().versions(), Minutes.ofDay(minute)),
-                                at -> shownAt(key, at))))
+                        Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
 import java.util.LinkedHashMap;
@@ -13,7 +12,6 @@ final class ShardReleases {
 
     private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final SpanTotals totals = new SpanTotals();
-    private final RecentWaypoints waypoints;
     private final long mostBytes;
     private long bytes;
 
@@ -27,8 +25,7 @@ final class ShardReleases {
         long bytes;
     }
 
-    ShardReleases(long mostBytes, KeyHasher hasher) {
-        waypoints = new RecentWaypoints(hasher);
+    ShardReleases(long mostBytes) {
         this.mostBytes = mostBytes;
     }
 
@@ -42,7 +39,7 @@ final class ShardReleases {
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {
-                slot.release = new ShardRelease(shard, history, scan, totals, waypoints);
+                slot.release = new ShardRelease(shard, history, scan, totals);
                 admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
             return slot.release;

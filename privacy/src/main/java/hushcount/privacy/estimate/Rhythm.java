@@ -1,10 +1,8 @@
-package hushcount.privacy.estimate.older;
+package hushcount.privacy.estimate;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.RuleVersions;
-import hushcount.privacy.estimate.Belief;
-import hushcount.privacy.estimate.TimingBias;
 import org.jspecify.annotations.Nullable;
 
 /**

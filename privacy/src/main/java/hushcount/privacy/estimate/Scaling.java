@@ -1,10 +1,8 @@
-package hushcount.privacy.estimate.older;
+package hushcount.privacy.estimate;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.RuleVersions;
-import hushcount.privacy.estimate.Estimate;
-import hushcount.privacy.estimate.TimingBias;
 
 /**
  * How counted events become raw ones over some minutes.

@@ -1,4 +1,4 @@
-package hushcount.privacy.estimate.older;
+package hushcount.privacy.estimate;
 
 import static hushcount.privacy.estimate.Belief.square;
 
