@@ -16,6 +16,8 @@ and each module ended with one long class beside idle cores. The browser tests c
 
 An end-to-end class is given three cores and any other two, since many tests wait for real time-outs and a starved one may fail.
 
+A whole run took 937 s on 32 cores, with other work beside a part of it.
+
 ## What went wrong
 
 - Jobs were first ordered by the time of a part. A class that cannot be divided then started late, and ran alone at the end. They are ordered by the whole class's time now.
@@ -32,4 +34,4 @@ An end-to-end class is given three cores and any other two, since many tests wai
 | `WithholdingIT` got 503 from the surviving node | A node that could not join the controller logged its reason once a minute, also when it had changed. The test waited that minute for the new reason, and the survivor's tokens lapsed meanwhile. | A changed reason is logged within 3 s (`StuckWarnings`). The test is unchanged. |
 | Another seed did not settle | The scenario had destroyed all three copies of a shard | [The scenario was narrowed](changed-tests.md) |
 | `LeaderlessErasureIT` found listeners on a disk | A race in labelling a snapshot | [N21](bugs/N21.md) |
-| `LastingFaultTest` got no acknowledgement | Not known | Open: [H93](bugs/H93.md) |
+| `LastingFaultTest` got no acknowledgement | A failing replica won every election | [H93](bugs/H93.md) |

@@ -1,9 +1,14 @@
-# H93: a group held election after election during a move
+# H93: a replica that failed as soon as it led won every election
 
-**Open.** `LastingFaultTest`'s case 14 failed in one run on a busy machine, and passed in the runs before it. The test is unchanged.
+**Found by** `LastingFaultTest`'s case 14, in two whole runs in a row. Alone it passed 15 times of 15; repeated in a warm JVM, it stalled within seconds.
 
-**How it showed.** Of `a`, `b` and `c`, the follower `b` failed to read, while `a` was to be replaced by `d`. In about 40 s the term rose from 2 to 72, and no write was acknowledged. `a` and `c` ended as followers
-with equal logs, fully applied, and settled members. `d` had a snapshot and was still in term 2, so no later leader had begun to add it. Nothing was seen to be lost.
+**How it showed.** In 30 s the term rose from 2 to 72, and no write was acknowledged. Nothing was lost.
 
-**The cause is not known.** A leader that is to leave offers its lead to `c` at every heartbeat (`RatisRun.changeMembers`), and takes no writes meanwhile. If `c` lost each of those elections, or lost the lead at once,
-`a` would be elected and offer it again. Nothing in `VoterRule` makes `c` hand it back. `PreVotes` and the changes to `Stalls` are new since 3.0.0, and are the first places to look.
+**Cause.** A replica whose reads fail starts well, and fails only once it has something to apply. With no leader that is when it has been elected itself. It started again after a quarter of an election time-out, and was
+elected again before either of the others. Its pause never grew, since each short run took as much off it as the failure had added.
+
+**Wrong guess.** That the leaving leader and its successor passed the lead back and forth. Ratis's log showed that the failing replica held every term.
+
+**Fix.** The pause doubles with each failure, and falls only after twelve election time-outs without one.
+
+**Test.** That case, unchanged, which reaches the fault only by timing. Repeated in warm JVMs it now passed 48 times of 48, with no term above 6.

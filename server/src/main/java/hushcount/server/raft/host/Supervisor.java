@@ -161,15 +161,21 @@ final class Supervisor {
             awaitSeed(tuning.patience());
             Duration pause = Duration.ZERO;
             Duration backOff = tuning.heartbeat();
+            long failedNanos = System.nanoTime();
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
                     testifier.offerIfUnheard(view.members());
                     step();
                     boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
                     pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() && !passesOnLead ? 2 : 8);
-                    backOff = Collections.max(List.of(tuning.heartbeat(), backOff.minus(pause)));
+                    // A short run proves nothing. A replica that fails as soon as it leads would win every election,
+                    // if it always came back before the others' time-outs.
+                    if (System.nanoTime() - failedNanos > tuning.patience().toNanos()) {
+                        backOff = tuning.heartbeat();
+                    }
                 } catch (IOException | RuntimeException | Error e) {
                     failed(e);
+                    failedNanos = System.nanoTime();
                     pause = backOff;
                     backOff = Collections.min(
                             List.of(backOff.multipliedBy(2), tuning.patience().dividedBy(2)));
