@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,7 +24,11 @@ public enum Disaster {
         @Override
         void strike(Stage stage) throws InterruptedException {
             Cluster cluster = stage.cluster();
-            List<SimulatedNode> victims = stage.shuffled().subList(0, 2);
+            // Unseen damage on the survivor would make it three copies of a shard that are lost.
+            List<SimulatedNode> victims = stage.shuffled().stream()
+                    .sorted(Comparator.comparing(node -> !cluster.withDamagedFiles.contains(node)))
+                    .limit(2)
+                    .toList();
             View view = awaitSealsInEveryLog(cluster);
             victims.forEach(SimulatedNode::kill);
             stage.workload().mayLoseFrom(view.progress().nextMinute());
