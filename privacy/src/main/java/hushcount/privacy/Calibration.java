@@ -71,9 +71,7 @@ public record Calibration(
         int keys = parameters.keys().size();
         double keysAtRisk = parameters.lookups() == Lookups.ANY
                 ? HUNTED_KEYS
-                : IntStream.range(0, keys)
-                        .map(key -> parameters.capsOf(key).points())
-                        .sum();
+                : parameters.mostKeysTouched();
         List<Double> scales = Budget.of(parameters).scales();
         boolean estimates = parameters.estimation().enabled();
         double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;

@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -113,6 +114,11 @@ public record Parameters(
     /** The caps of the main key or of a rollup. */
     public Caps capsOf(int keyIndex) {
         return keyIndex == 0 ? caps : keys.get(keyIndex).caps().beside(caps);
+    }
+
+    /** The most keys of all kinds that one listener can add to in a day, since each costs at least a point. */
+    public int mostKeysTouched() {
+        return IntStream.range(0, keys.size()).map(key -> capsOf(key).points()).sum();
     }
 
     /** How many keys, from the main key on, have a {@link CapRule} and {@link Tallies} of their own. */

@@ -13,7 +13,7 @@ final class CsvRow {
 
     private final Input input;
     private final boolean isOneLine;
-    private final OpenQuotes openQuotes;
+    private final Runnable onOpenQuote;
     private final int[] starts = new int[MOST_COLUMNS];
     private final int[] ends = new int[MOST_COLUMNS];
     private final boolean[] quoted = new boolean[MOST_COLUMNS];
@@ -25,16 +25,13 @@ final class CsvRow {
     private int length;
     private int lines;
 
-    /** Decides about a cell of several lines that a pipe has kept open for longer than the reader's patience. */
-    interface OpenQuotes {
-        /** Takes the row's text so far, and how many of its bytes are in the open cell. */
-        boolean isStray(String rowText, int cellBytes);
-    }
-
-    /** With {@code isOneLine}, a line's end ends the row, also inside quotes. */
-    CsvRow(Input input, boolean isOneLine, OpenQuotes openQuotes) {
+    /**
+     * @param isOneLine whether a line's end ends the row, also inside quotes
+     * @param onOpenQuote is run when a pipe keeps a cell of several lines open for longer than the reader's patience
+     */
+    CsvRow(Input input, boolean isOneLine, Runnable onOpenQuote) {
         this.isOneLine = isOneLine;
-        this.openQuotes = openQuotes;
+        this.onOpenQuote = onOpenQuote;
         this.input = input;
     }
 
@@ -117,8 +114,8 @@ final class CsvRow {
             if (isLineEnd(b) && isOneLine) {
                 return offset;
             }
-            if (isLineEnd(b) && !input.comesSoon(offset + 1) && openQuotes.isStray(text(offset), offset - from)) {
-                return offset;
+            if (isLineEnd(b) && !input.comesSoon(offset + 1)) {
+                onOpenQuote.run();
             }
             offset += b == '"' ? 1 : 0;
             lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;
@@ -203,11 +200,7 @@ final class CsvRow {
     }
 
     String text() {
-        return text(length);
-    }
-
-    private String text(int end) {
-        return new String(input.bytes(), input.start(), end, UTF_8);
+        return new String(input.bytes(), input.start(), length, UTF_8);
     }
 
     int length() {

@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import hushcount.server.view.Schedule;
+import hushcount.privacy.Parameters;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import java.time.Duration;
@@ -15,15 +17,19 @@ import java.util.random.RandomGenerator;
  * <p>The limits on look-ups protect listeners. A played key takes about 0.45 µs longer to look up than an unplayed one. The
  * look-up's deadline hides that, unless the analyst loads the node until the work ends right at the deadline, and averages many
  * tries. What n tries of k keys tell grows with n·k², so a token has a budget of that for prompt look-ups. Beyond the budget, a
- * look-up first waits for a random time whose variance grows with k. What those tell grows with n·k, which has a rate limit.
+ * look-up is charged some c of a second allowance, and first waits for a random time whose variance grows with k²/c. So what it tells
+ * is in step with its charge. Here k is at most the number of keys that the caps let one listener touch.
  * docs/privacy-audit.md, "Limits on look-ups", works out what is left.
  */
 final class TokenLimits {
     static final int USUAL_READS_PER_SECOND = 1000;
     private static final int BURST_SECONDS = 5;
 
-    /** About as many keys as one listener has under a first day's caps. Counting more would refuse ordinary reports. */
-    static final int MOST_COUNTED_KEYS = 100;
+    /** A larger look-up is charged in full only from the upper half of the allowance, so that reports leave room for small ones. */
+    private static final int ALWAYS_CHARGED_KEYS = 100;
+
+    /** A look-up that would wait longer on average is refused until it can be charged more. */
+    private static final double LONGEST_MEAN_WAIT_NANOS = 5e9;
 
     static final double PROMPT_BURST = 500_000;
     static final double PROMPT_PER_DAY = 125_000;
@@ -69,13 +75,25 @@ final class TokenLimits {
 
     private final LongSupplier nanoTime;
     private final IntSupplier nodes;
+ private final IntSupplier keysOfOneListener;
     private final RandomGenerator random;
 
     /** @param random must be unpredictable, and safe for many threads */
-    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, RandomGenerator random) {
+    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, IntSupplier keysOfOneListener, RandomGenerator random) {
         this.nanoTime = nanoTime;
         this.nodes = nodes;
+ this.keysOfOneListener = keysOfOneListener;
         this.random = random;
+    }
+
+    /** The most keys that one listener can touch on a day that is still open. A test's epsilon protects nobody, and sets no limit. */
+    static int keysOfOneListener(Schedule schedule) {
+        return schedule.days().reversed().stream()
+                .takeWhile(day -> !day.closed())
+                .map(day -> day.plan().calibration().parameters())
+                .filter(parameters -> parameters.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
+                .mapToInt(Parameters::mostKeysTouched)
+                .reduce(ALWAYS_CHARGED_KEYS, Math::max);
     }
 
     void admitRead(Token token) {
@@ -95,10 +113,11 @@ final class TokenLimits {
         if (token.role() != Role.ANALYST) {
             return Duration.ZERO;
         }
-        double counted = Math.min(keys, MOST_COUNTED_KEYS);
+        double counted = Math.min(keys, keysOfOneListener.getAsInt());
         double share = Math.min(1, NODES_WITH_WHOLE_LIMITS / Math.min(nodes.getAsInt(), MOST_SHARING_NODES));
         long now = nanoTime.getAsLong();
-        Duration wait = of(token).keys.take(counted, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
+        double charge = chargeFor(counted, of(token).keys, share, now);
+ Duration wait = of(token).keys.take(charge, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
         if (wait.isPositive()) {
             throw new Exceeded("look-ups", wait);
         }
@@ -110,7 +129,15 @@ final class TokenLimits {
         for (int part = 0; part < WAIT_PARTS && !prompt; part++) {
             parts += random.nextExponential();
         }
-        return Duration.ofNanos(Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * Math.sqrt(counted)));
+        return Duration.ofNanos(Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * counted / Math.sqrt(Math.max(1, charge))));
+    }
+
+    /** The more it is charged, the less a look-up has to wait. */
+    private static double chargeFor(double keys, Allowance allowance, double share, long now) {
+        double half = share * KEYS_BURST / 2;
+        double spare = allowance.available(share * KEYS_PER_SECOND, share * KEYS_BURST, now) - half;
+        double forLongestWait = Math.pow(WAIT_PARTS * WAIT_PART_NANOS_FOR_ONE_KEY * keys / LONGEST_MEAN_WAIT_NANOS, 2);
+        return Math.min(keys, Math.max(spare, Math.clamp(forLongestWait, ALWAYS_CHARGED_KEYS, half)));
     }
 
     private Allowances of(Token token) {

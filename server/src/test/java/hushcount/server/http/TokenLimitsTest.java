@@ -28,7 +28,8 @@ class TokenLimitsTest {
 
     private final AtomicLong now = new AtomicLong();
     private int nodes = 3;
-    private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, new SplittableRandom(1));
+ private int points = 100;
+    private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, () -> points, new SplittableRandom(1));
 
     /**
      * The analyst asks every node for the same keys all day, as fast as she is let. Each answer's signal is the keys' extra work,
@@ -41,10 +42,23 @@ class TokenLimitsTest {
         assertThat(separationAfterADay(keys, nodes)).isLessThan(0.7);
     }
 
+    @ParameterizedTest
+    @CsvSource({"400, 3", "1000, 3", "1000, 48", "16000, 3", "16000, 48"})
+    void norDoesItForAsManyKeysAsTheCapsAllow(int keys, int nodes) {
+        points = keys;
+
+        assertThat(separationAfterADay(keys, nodes)).isLessThan(0.7);
+    }
+
     @Test
-    @KnownBug(ids = "N10", shownBy = "a thousand keys")
-    void norDoesItForAThousandKeys() {
-        assertThat(separationAfterADay(1000, 3)).as("a thousand keys").isLessThan(0.7);
+    void underLargeCapsALabelsReportEveryMinuteIsNeverRefusedAndWaitsUnderASecond() {
+        points = 16_000;
+        Duration waited = Duration.ZERO;
+        for (int minute = 0; minute < 1440; minute++, now.addAndGet(60 * SECOND)) {
+            waited = waited.plus(limits.admitLookUp(ANALYST, 2000));
+            assertThat(limits.admitLookUp(ANALYST, 1)).isZero();
+        }
+        assertThat(waited.dividedBy(1440)).isBetween(Duration.ofMillis(800), Duration.ofSeconds(1));
     }
 
     private double separationAfterADay(int keys, int nodes) {
