@@ -415,3 +415,8 @@ A model that had written none of it read every change to an existing test, simul
 **The queue that runs the tests** was tried on classes that fail in every way that came to mind: in a set-up, a clean-up, an initializer, a nested, repeated or generated test, by a Java `assert`, by running out of memory, by exiting or halting with 0,
 and by not being compiled. It reported each. It silently left out classes with other names that Maven runs, such as `FooTests`, of which there were none. It now runs every file that declares a test.
 It still leaves out a second top-level class in a file, and no test has one.
+
+## A pipe is read as a file
+
+`PausedPipeTest.aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows` is deleted. It demanded the guess that forged events ([R6](bugs/R6.md)), and contradicts `norIsALongerCellReadAsRows`, which now passes.
+`aStrayQuoteIsNamedAndCostsOnlyItsOwnLine` still checks that every sound row is read, and now also that the quote's line is named.

@@ -27,7 +27,12 @@ The wait comes before the deadline's rounding. After it, it would have to hide a
 
 **Also considered.** Charging only the look-ups that miss their deadline would never slow a healthy node. But a rare miss tells more than a frequent one, by a factor that depends on the jitter's tail, so there was no bound to state.
 
-**Left.** A second model found that the first write-up was wrong above 100 keys: it took the jitter to grow in step with the signal, but the random wait, which stops growing there, is the larger noise up to 4,200 keys.
-At 1,000 keys z is 4.5. Scaling the wait with k would make large look-ups wait for seconds, and scaling the charge would refuse ordinary reports. Charging by the day's points, or only for repeats of the same keys, is untried.
+**Above 100 keys.** A second model found that the first write-up was wrong above 100 keys: it took the jitter to grow in step with the signal, but the random wait, which stops growing there, is the larger noise up to 4,200 keys.
+At 1,000 keys z is 4.5. Scaling only the wait with k makes every large look-up wait for seconds, and scaling only the charge refuses ordinary reports.
 
-**Tests.** `norDoesItForAThousandKeys` is expected to fail. `TokenLimitsTest` plays a day of the attack and of ordinary use, and `RateLimitTest` checks that every kind of look-up is counted.
+A look-up now counts as many keys as the day's caps let one listener touch. What it tells is k² over the wait's variance, so any charge c is fair with a wait of 20 ms × k/√c. A token with allowance
+to spare pays c = k and waits little. A busy one pays less and waits longer, and is refused only where the mean wait would pass 5 s. By the same calculation z stays under 0.7 up to 16,000 keys.
+
+**Cost.** At 16,000 points, a look-up of 2,000 keys waits 0.9 s where it waited 0.2 s.
+
+**Tests.** `TokenLimitsTest` plays a day of the attack, with 1 to 16,000 keys, and of ordinary use, and `RateLimitTest` checks that every kind of look-up is counted.
