@@ -2,7 +2,6 @@ package hushcount.privacy;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +68,7 @@ public record Calibration(
 
     public static Calibration of(Parameters parameters) {
         int keys = parameters.keys().size();
-        double keysAtRisk = parameters.lookups() == Lookups.ANY
-                ? HUNTED_KEYS
-                : parameters.mostKeysTouched();
+        double keysAtRisk = parameters.lookups() == Lookups.ANY ? HUNTED_KEYS : parameters.mostKeysTouched();
         List<Double> scales = Budget.of(parameters).scales();
         boolean estimates = parameters.estimation().enabled();
         double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;

@@ -1,11 +1,11 @@
 package hushcount.privacy;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The settings that decide a day's guarantee and accuracy.

@@ -52,7 +52,7 @@ final class CsvReader implements EventReader {
         this.input = input;
         this.layout = layout;
         row = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
- wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
+        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         keyRows = layout.listsKeys() ? new KeyFileRows(layout) : null;

@@ -53,7 +53,7 @@ class PausedPipeTest implements Arrivals {
 
         assertThat(read.getFirst()).contains("a quote is never closed");
         assertThat(read.subList(1, read.size())).isEqualTo(sound);
- assertThat(openQuotes).containsExactly(2L);
+        assertThat(openQuotes).containsExactly(2L);
     }
 
     @Test

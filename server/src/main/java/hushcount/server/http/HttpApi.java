@@ -107,7 +107,7 @@ public final class HttpApi implements AutoCloseable {
                 new TokenLimits(
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),
- () -> TokenLimits.keysOfOneListener(releases.view().schedule()),
+                        () -> TokenLimits.keysOfOneListener(releases.view().schedule()),
                         new SecureRandom()),
                 config.genesis().onTestClock(),
                 registry);

@@ -1,9 +1,9 @@
 package hushcount.server.http;
 
-import hushcount.server.view.Schedule;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.view.Schedule;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,14 +75,14 @@ final class TokenLimits {
 
     private final LongSupplier nanoTime;
     private final IntSupplier nodes;
- private final IntSupplier keysOfOneListener;
+    private final IntSupplier keysOfOneListener;
     private final RandomGenerator random;
 
     /** @param random must be unpredictable, and safe for many threads */
     TokenLimits(LongSupplier nanoTime, IntSupplier nodes, IntSupplier keysOfOneListener, RandomGenerator random) {
         this.nanoTime = nanoTime;
         this.nodes = nodes;
- this.keysOfOneListener = keysOfOneListener;
+        this.keysOfOneListener = keysOfOneListener;
         this.random = random;
     }
 
@@ -117,7 +117,7 @@ final class TokenLimits {
         double share = Math.min(1, NODES_WITH_WHOLE_LIMITS / Math.min(nodes.getAsInt(), MOST_SHARING_NODES));
         long now = nanoTime.getAsLong();
         double charge = chargeFor(counted, of(token).keys, share, now);
- Duration wait = of(token).keys.take(charge, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
+        Duration wait = of(token).keys.take(charge, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
         if (wait.isPositive()) {
             throw new Exceeded("look-ups", wait);
         }
@@ -129,7 +129,8 @@ final class TokenLimits {
         for (int part = 0; part < WAIT_PARTS && !prompt; part++) {
             parts += random.nextExponential();
         }
-        return Duration.ofNanos(Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * counted / Math.sqrt(Math.max(1, charge))));
+        return Duration.ofNanos(
+                Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * counted / Math.sqrt(Math.max(1, charge))));
     }
 
     /** The more it is charged, the less a look-up has to wait. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -28,7 +27,7 @@ class TokenLimitsTest {
 
     private final AtomicLong now = new AtomicLong();
     private int nodes = 3;
- private int points = 100;
+    private int points = 100;
     private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, () -> points, new SplittableRandom(1));
 
     /**
