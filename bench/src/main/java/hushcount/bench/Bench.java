@@ -1,5 +1,7 @@
 package hushcount.bench;
 
+import hushcount.bench.ledger.OpeningBenchmark;
+import hushcount.bench.ledger.JudgingOnceBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
@@ -14,7 +16,6 @@ import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
-import hushcount.bench.slots.SlotsBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -43,7 +44,6 @@ import picocli.CommandLine.ScopeType;
             InterfacesBenchmark.class,
             JudgingOnceBenchmark.class,
             LedgerBenchmark.class,
-            LedgerFilesBenchmark.class,
             ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
@@ -52,7 +52,7 @@ import picocli.CommandLine.ScopeType;
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
             SimulateBenchmark.class,
-            SlotsBenchmark.class,
+            OpeningBenchmark.class,
             TallyCheck.class,
             UpgradeBenchmark.class,
         })

@@ -8,9 +8,6 @@ final class Lines {
     private final long[] addresses;
     private int count;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads.
-    private int sum;
-
     Lines(int capacity) {
         addresses = new long[capacity];
     }
@@ -25,7 +22,10 @@ final class Lines {
         for (int at = 0; at < count; at++) {
             loaded += Memory.getByte(addresses[at]);
         }
-        sum += loaded;
+        // The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere.
+        if (loaded == Integer.MIN_VALUE) {
+            throw new AssertionError("too few bytes are loaded for this sum");
+        }
         count = 0;
     }
 }

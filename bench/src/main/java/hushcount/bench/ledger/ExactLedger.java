@@ -1,4 +1,4 @@
-package hushcount.bench.slots;
+package hushcount.bench.ledger;
 
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;

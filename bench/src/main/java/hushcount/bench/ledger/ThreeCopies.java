@@ -1,5 +1,10 @@
-package hushcount.bench;
+package hushcount.bench.ledger;
 
+import java.util.function.Consumer;
+import java.util.Locale;
+import java.util.EnumMap;
+import hushcount.bench.Figures;
+import java.util.Map;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
@@ -27,43 +32,58 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
-/** A leader, a warm follower and a cold one on the calling thread, without Raft or an outbox. Each one's work is timed apart. */
+/** A leader and two followers on the calling thread, without Raft or an outbox. Each one's work is timed apart. */
 final class ThreeCopies implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final Copy leader;
-    final Copy warm;
     final Copy cold;
+    final Copy warm;
     long loggedBytes;
 
     private final Genesis genesis;
     private final Deque<byte[]> proposed = new ArrayDeque<>();
     private final List<Copy> copies = new ArrayList<>();
 
+    enum Phase {
+        /** From a batch to its entry. */
+        JUDGE,
+        LOOK_UP,
+        /** Checking an entry, summing its rows, and keeping its effects for the next run. */
+        APPLY,
+        /** Keeping open slots up to date, by replaying effects and opening newer checkpoints. */
+        REFRESH,
+        /** Runs and checkpoints. */
+        UPKEEP,
+        SNAPSHOT
+    }
+
     private interface Work {
         void run() throws IOException;
     }
 
-    ThreeCopies(Genesis genesis, Origin origin, Path folder) throws IOException {
+    ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers) throws IOException {
         this.genesis = genesis;
         leader = new Copy(origin, folder.resolve("leader"), Long.MAX_VALUE / 4);
-        warm = new Copy(origin, folder.resolve("warm"), Long.MAX_VALUE / 4);
         cold = new Copy(origin, folder.resolve("cold"), 0);
-        copies.addAll(List.of(leader, warm, cold));
+        warm = new Copy(origin, folder.resolve("warm"), Long.MAX_VALUE / 4);
+        copies.addAll(withFollowers ? List.of(leader, cold, warm) : List.of(leader));
     }
 
     /** Returns once the request is answered, and every copy has done all its upkeep. */
-    void submit(Request request) {
-        leader.time(() -> leader.judging.submit(request));
+    void submit(Request request, Consumer<byte[]> logReader) {
+        leader.time(Phase.JUDGE, () -> leader.judging.submit(request));
         for (byte[] entry = proposed.poll(); entry != null; entry = proposed.poll()) {
-            byte[] logged = entry;
             loggedBytes += entry.length;
-            copies.forEach(copy -> copy.time(() -> copy.apply(logged)));
+            for (Copy copy : copies) {
+                copy.apply(entry);
+            }
+            logReader.accept(entry);
         }
     }
 
     void takeSnapshots() {
-        copies.forEach(copy -> copy.time(copy::takeSnapshot));
+        copies.forEach(copy -> copy.time(Phase.SNAPSHOT, copy::takeSnapshot));
     }
 
     @Override
@@ -77,12 +97,12 @@ final class ThreeCopies implements AutoCloseable {
     final class Copy implements Host {
         final Judging judging;
         final ShardFiles files;
-        long nanos;
 
         private final Path snapshot;
         private final long allowance;
         private final Committed committed;
-        private final Deque<Task> tasks = new ArrayDeque<>();
+        private final Deque<Map.Entry<Task, Task.Kind>> tasks = new ArrayDeque<>();
+        private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
 
         private Copy(Origin origin, Path folder, long allowance) throws IOException {
             this.allowance = allowance;
@@ -97,17 +117,29 @@ final class ThreeCopies implements AutoCloseable {
                     genesis.countKey(), this, LedgerLimits.DEFAULT.judging(), committed.commit(files.reading()));
         }
 
-        private void apply(byte[] bytes) throws IOException {
+        long nanos() {
+            return nanos.values().stream().mapToLong(Long::longValue).sum();
+        }
+
+        Figures nanosByPhase(long events) {
+            Figures figures = new Figures().put("all", nanos() / events);
+            nanos.forEach((phase, sum) -> figures.put(phase.name().toLowerCase(Locale.ROOT), sum / events));
+            return figures;
+        }
+
+        private void apply(byte[] bytes) {
             JudgedEntry entry = JudgedEntry.decode(bytes);
-            committed
+            time(Phase.APPLY, () -> committed
                     .apply(entry)
                     .orElseThrow()
                     .effects()
-                    .forEach(part -> files.append(part.day(), part.calibration(), part.effects()));
-            judging.applied(entry, committed.commit(files.reading()));
-            while (files.work()) {
-                judging.filesChanged(committed.commit(files.reading()));
-            }
+                    .forEach(part -> files.append(part.day(), part.calibration(), part.effects())));
+            time(Phase.REFRESH, () -> judging.applied(entry, committed.commit(files.reading())));
+            time(Phase.UPKEEP, () -> {
+                while (files.work()) {
+                    judging.filesChanged(committed.commit(files.reading()));
+                }
+            });
         }
 
         private void takeSnapshot() throws IOException {
@@ -119,18 +151,23 @@ final class ThreeCopies implements AutoCloseable {
         }
 
         /** With the reads that the work starts. */
-        private void time(Work work) {
+        private void time(Phase phase, Work work) {
+            timeAlone(phase, work);
+            for (var task = tasks.poll(); task != null; task = tasks.poll()) {
+                boolean isLookUp = task.getValue() == Task.Kind.LOOK_UP;
+                timeAlone(isLookUp ? Phase.LOOK_UP : Phase.REFRESH, task.getKey()::run);
+                timeAlone(isLookUp ? Phase.JUDGE : Phase.REFRESH, task.getKey()::finish);
+            }
+        }
+
+        private void timeAlone(Phase phase, Work work) {
             long start = THREADS.getCurrentThreadCpuTime();
             try {
                 work.run();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-                task.run();
-                task.finish();
-            }
-            nanos += THREADS.getCurrentThreadCpuTime() - start;
+            nanos.merge(phase, THREADS.getCurrentThreadCpuTime() - start, Long::sum);
         }
 
         @Override
@@ -140,7 +177,7 @@ final class ThreeCopies implements AutoCloseable {
 
         @Override
         public void start(Task task, Task.Kind kind) {
-            tasks.add(task);
+            tasks.add(Map.entry(task, kind));
         }
 
         @Override
