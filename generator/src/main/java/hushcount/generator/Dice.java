@@ -22,6 +22,11 @@ final class Dice {
         return (bits & 0xFF_FFFF) * 0x1p-24;
     }
 
+    /** Bits whose {@link #unit} is smaller by a factor of at most 1, and whose {@link #spare} is the same. */
+    static long scaleUnit(long bits, double factor) {
+        return (long) ((bits >>> 24) * factor) << 24 | (bits & 0xFF_FFFF);
+    }
+
     /** Uniform in [0, bound). */
     static int below(long bits, int bound) {
         return (int) Math.unsignedMultiplyHigh(bits, bound);

@@ -2,6 +2,8 @@ package hushcount.generator;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded population and its habits. It is immutable, takes a few hundred kilobytes whatever the number of listeners,
@@ -43,9 +45,14 @@ public final class Model {
         audience = new Audience(shape, sessionLengths.mean());
         long catalogueSeed = seedFor(Purpose.CATALOGUE);
         catalogue = new Catalogue(shape, catalogueSeed);
-        habits = shape.queues() == null
-                ? new ChartHabits(shape, catalogue, tasteSeed, ~catalogueSeed)
-                : new QueueHabits(shape, shape.queues(), audience, catalogue, tasteSeed, ~catalogueSeed);
+        Shape.Queues queues = shape.queues();
+        if (queues == null) {
+            habits = new ChartHabits(shape, catalogue, tasteSeed, ~catalogueSeed);
+        } else if (queues.fans()) {
+            habits = new FanHabits(shape, queues, sessionLengths, audience, catalogue, tasteSeed, ~catalogueSeed);
+        } else {
+            habits = new QueueHabits(shape, queues, audience, catalogue, tasteSeed, ~catalogueSeed);
+        }
     }
 
     /**
@@ -80,6 +87,17 @@ public final class Model {
     /** The tracks that come out during the day, largest first. */
     public List<Hit> hits() {
         return habits.hits(day);
+    }
+
+    /** The albums, artists, labels and timed releases, if the shape has them. */
+    public Optional<Discography> discography() {
+        return Optional.ofNullable(fanHabits()).map(fans -> fans.discography);
+    }
+
+    /** Null unless sessions take a {@link Course}. */
+    @Nullable
+    FanHabits fanHabits() {
+        return habits instanceof FanHabits fans ? fans : null;
     }
 
     /** A track's better place, from 0, in the world's chart and in the region's own. */

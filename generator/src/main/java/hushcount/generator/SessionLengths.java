@@ -32,6 +32,10 @@ final class SessionLengths {
         }
     }
 
+    int of(int session) {
+        return lengths[session];
+    }
+
     int draw(long bits) {
         return lengths[Dice.below(bits, SESSIONS)];
     }

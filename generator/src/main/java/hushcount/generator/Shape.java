@@ -33,8 +33,16 @@ public record Shape(
         @Nullable Queues queues,
         boolean spikes) {
 
-    /** The shares of sessions that play albums, and shared playlists, in order. The rest play favourites or a radio. */
-    public record Queues(double albums, double playlists) {}
+    /**
+     * The shares of sessions that play albums, and shared playlists, in order. The rest play favourites or a radio.
+     *
+     * @param fans whether listeners have the habits of {@link Shape#FANS}, and tracks a {@link Discography}
+     */
+    public record Queues(double albums, double playlists, boolean fans) {
+        public Queues(double albums, double playlists) {
+            this(albums, playlists, false);
+        }
+    }
 
     /** How sessions are dealt to listeners. */
     public enum Turns {
@@ -100,6 +108,17 @@ public record Shape(
             new Queues(0.2, 0.3),
             true);
 
+    /**
+     * An ordinary service with the habits that are hardest on caps: queues with their popular tracks first, loops, runs
+     * of skips, rushes for new releases, and devices that send late.
+     */
+    public static final Shape FANS = new Shape(
+            40_000_000, 60, 1, 80, 8_000_000, 25_000, 3.7, 0.25, 0.01, Turns.NATURAL, new Queues(0.22, 0.38, true), false);
+
+    /** {@link #TIDEWELL}'s volume with the habits of {@link #FANS}. */
+    public static final Shape TIDEWELL_FANS = new Shape(
+            40_000_000, 2523, 1, Regions.COUNT, 1_800_000, 30_000, 3.5, 0.25, 0.02, Turns.NATURAL, new Queues(0.2, 0.3, true), true);
+
     /** The shapes by the names that commands use. */
     public static final Map<String, Shape> NAMED = Map.of(
             "realistic",
@@ -117,7 +136,11 @@ public record Shape(
             "playlists",
             PLAYLISTS,
             "tidewell",
-            TIDEWELL);
+            TIDEWELL,
+            "fans",
+            FANS,
+            "tidewell-fans",
+            TIDEWELL_FANS);
 
     /** A shape whose tracks are chosen one by one. */
     public Shape(
@@ -165,6 +188,11 @@ public record Shape(
     /** The same listeners, in the {@code count} largest regions. */
     public Shape withRegions(int count) {
         return with(listeners, eventsPerListener, count, 1);
+    }
+
+    /** The same listeners with a catalogue of another size, whose chart is stretched to fit. */
+    public Shape withTracks(int count) {
+        return with(listeners, eventsPerListener, regions, (double) count / tracks);
     }
 
     /** A share of the listeners and of the tracks, and so about that share of the events and keys. */

@@ -1,6 +1,7 @@
 package hushcount.generator;
 
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Indexes are dealt in turn to a prime number of lanes, as many as there are listeners at once. A lane plays one
  * session after another, each of a listener drawn for it. A session's events are thus one round of the lanes apart, and
- * each leaves through another producer.
+ * each leaves through another producer. Sessions that take a {@link Course} follow a {@link Timetable} instead.
  */
 public final class Traffic {
     private static final int RESEND_WINDOW = 10_000;
@@ -26,6 +27,8 @@ public final class Traffic {
     private final long idSeed;
     private final long delaySpanMillis;
     private final @Nullable EvenTurns evenTurns;
+    private final List<Course> courses;
+    private final @Nullable Timetable timetable;
 
     /** Runs that differ in their seed or their start share no event id. */
     public Traffic(Model model, Pace pace, Quirks quirks, long startMillis) {
@@ -44,6 +47,9 @@ public final class Traffic {
         idSeed = Dice.roll(Dice.roll(seed, 2), startMillis);
         delaySpanMillis = quirks.longestDelay().minusMinutes(1).toMillis();
         evenTurns = model.shape().turns() == Shape.Turns.EVEN ? new EvenTurns(model) : null;
+        FanHabits fans = model.fanHabits();
+        courses = fans == null ? List.of() : fans.courses;
+        timetable = fans == null ? null : new Timetable(courses, pace.events() * 1e6 / pace.length().toNanos());
     }
 
     public Model model() {
@@ -73,17 +79,22 @@ public final class Traffic {
         }
         event.resent = original != index;
         event.id = Dice.roll(idSeed, original);
-        event.timeMillis = dueMillis(original);
+        long dueMillis = dueMillis(original);
+        event.timeMillis = dueMillis;
         boolean hot;
         if (evenTurns == null) {
-            readSession(original, event);
+            if (timetable == null) {
+                readSession(original, event);
+            } else {
+                readCourse(timetable, original, event);
+            }
             hot = quirks.hotShare() > 0 && Dice.unit(Dice.roll(quirk, 1)) < quirks.hotShare();
         } else {
             hot = evenTurns.read(original, quirks.hotShare(), event);
         }
         if (Dice.spare(quirk) < quirks.lateShare()) {
             double unit = Dice.unit(Dice.roll(quirk, 0));
-            event.timeMillis -= 60_000 + (long) (unit * unit * delaySpanMillis);
+            event.timeMillis = Math.min(event.timeMillis, dueMillis - 60_000 - (long) (unit * unit * delaySpanMillis));
         }
         if (hot) {
             event.track = hotTrack();
@@ -119,6 +130,22 @@ public final class Traffic {
         }
         event.type = model.type(event.listener, session, position);
         event.track = model.track(event.listener, event.region, session, position, start);
+    }
+
+    private void readCourse(Timetable timetable, long index, Event event) {
+        int number = timetable.course(index);
+        int position = timetable.position(index);
+        long startIndex = timetable.start(index);
+        long session = Course.session(number, Dice.roll(Dice.roll(~idSeed, number), startIndex));
+        int start = (int) Math.floorDiv(dueMillis(startIndex), 60_000);
+        int drawn = model.audience.sessionOwner(Math.floorMod(start, Model.DAY_MINUTES) / 60, Dice.roll(session, -2));
+        int neighbour = Course.neighbourFor(number, drawn);
+        event.listener = model.audience.isBot(Math.max(drawn, neighbour)) ? drawn : neighbour;
+        event.region = model.audience.regionOf(event.listener);
+        event.type = model.type(event.listener, session, position);
+        event.track = model.track(event.listener, event.region, session, position, start);
+        Course course = courses.get(number);
+        event.timeMillis -= Math.min(course.sentMillis(position) - course.playedMillis(position), 60_000 + delaySpanMillis);
     }
 
     private long dueMillis(long index) {

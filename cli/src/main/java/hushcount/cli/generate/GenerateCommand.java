@@ -1,5 +1,12 @@
 package hushcount.cli.generate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.generator.CatalogueLines;
+import java.io.BufferedWriter;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.time.Duration;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
@@ -47,6 +54,7 @@ import picocli.CommandLine.Spec;
         })
 public final class GenerateCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final double CATALOGUE_LINE_BYTES = 85;
 
     @Spec
     @SuppressWarnings("NullAway.Init") // Set by picocli.
@@ -66,6 +74,15 @@ public final class GenerateCommand implements Callable<Integer> {
             paramLabel = "FORMAT",
             description = "ndjson or csv (default: by the file's name, else ndjson).")
     EventLines.@Nullable Format format;
+
+    @Option(
+            names = "--catalogue-out",
+            order = 3,
+            paramLabel = "FILE",
+            description = "Write the tracks' artists, albums, labels and times of release as CSV, and send nothing."
+                    + " For the shapes fans and tidewell-fans.")
+    @Nullable
+    Path catalogueOut;
 
     @Mixin
     TrafficOptions options = new TrafficOptions();
@@ -91,18 +108,38 @@ public final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (out == null) {
-            if (format != null) {
-                throw Failure.misuse("--format is for a file: add --out FILE, or --out - for standard output");
-            }
+        if (out == null && format != null) {
+            throw Failure.misuse("--format is for a file: add --out FILE, or --out - for standard output");
+        }
+        if (out == null && catalogueOut == null) {
             send();
-        } else {
-            if (tally != null) {
-                throw Failure.misuse("--tally counts a cluster's acknowledgements, so it cannot go with --out");
-            }
-            write(options.forFile(Instant.now()), out);
+            return ExitCode.OK;
+        }
+        if (tally != null) {
+            throw Failure.misuse("--tally counts a cluster's acknowledgements, so it cannot go with "
+                    + (out != null ? "--out" : "--catalogue-out"));
+        }
+        if (out != null && out.equals(catalogueOut)) {
+            throw Failure.misuse("--out and --catalogue-out must name different files");
+        }
+        Traffic traffic = out != null ? options.forFile(Instant.now()) : options.forCluster(Instant.now());
+        if (catalogueOut != null) {
+            writeCatalogue(traffic, catalogueOut);
+        }
+        if (out != null) {
+            write(traffic, out);
         }
         return ExitCode.OK;
+    }
+
+    private static void writeCatalogue(Traffic traffic, Path file) throws IOException {
+        Duration start = Duration.ofMillis(traffic.startMillis());
+        Duration end = start.plus(traffic.pace().length()).minusMillis(1);
+        CatalogueLines lines = new CatalogueLines(traffic.model(), (int) start.toDays(), (int) end.toDays());
+        double bytes = CATALOGUE_LINE_BYTES * traffic.model().shape().tracks();
+        try (Writer writer = new BufferedWriter(new OutputStreamWriter(open(file, bytes, "--tracks"), UTF_8))) {
+            lines.writeTo(writer);
+        }
     }
 
     private void write(Traffic traffic, Path file) throws IOException {
@@ -112,7 +149,7 @@ public final class GenerateCommand implements Callable<Integer> {
         double bytes = (double) events * lines.lineLength();
         err().printf("Writing %,d events, %,.1f MB of text.%n", events, bytes / 1e6)
                 .flush();
-        try (OutputStream stream = new BufferedOutputStream(open(file, bytes), BUFFER_BYTES)) {
+        try (OutputStream stream = new BufferedOutputStream(open(file, bytes, "--listeners, --rate or --duration"), BUFFER_BYTES)) {
             stream.write(chosen.header());
             Event event = new Event();
             for (long n = 0; n < events; n++) {
@@ -122,7 +159,7 @@ public final class GenerateCommand implements Callable<Integer> {
         }
     }
 
-    private static OutputStream open(Path file, double bytes) throws IOException {
+    private static OutputStream open(Path file, double bytes, String sizeOptions) throws IOException {
         if (file.toString().equals("-")) {
             // Unlike System.out, this reports a closed pipe.
             return StandardOutput.STREAM;
@@ -137,7 +174,7 @@ public final class GenerateCommand implements Callable<Integer> {
         boolean onDisk = Files.isRegularFile(place) || Files.isDirectory(place);
         // Compression leaves about a third.
         if (onDisk && (compress ? bytes / 3 : bytes) > Files.getFileStore(place).getUsableSpace()) {
-            throw new Failure("the disk has no room for " + file + ": lower --listeners, --rate or --duration");
+            throw new Failure("the disk has no room for " + file + ": lower " + sizeOptions);
         }
         OutputStream stream = Files.newOutputStream(file);
         return compress ? new GZIPOutputStream(stream, BUFFER_BYTES) : stream;

@@ -31,6 +31,7 @@ final class TrafficOptions {
             converter = Amounts.ShapeName.class,
             description = "realistic (the default: 50 events a listener and day), casual (24), full-rate (3,240),"
                     + " albums (92, as real histories show), playlists (45), tidewell (2,523, with a spike),"
+                    + " fans (60, with artists, labels and new releases), tidewell-fans (the same at 2,523),"
                     + " counted (listeners take turns and stay within the caps), or even (the same, for long runs).")
     Shape shape = Shape.REALISTIC;
 
@@ -44,8 +45,17 @@ final class TrafficOptions {
     Double listeners;
 
     @Option(
-            names = "--seed",
+            names = "--tracks",
             order = 12,
+            paramLabel = "N",
+            converter = Amounts.Quantity.class,
+            description = "About how many tracks there are to choose from (default: the shape's, 1.8M to 100M).")
+    @Nullable
+    Double tracks;
+
+    @Option(
+            names = "--seed",
+            order = 13,
             paramLabel = "N",
             description = "Picks the listeners and tracks (default: 1).")
     long seed = 1;
@@ -140,8 +150,12 @@ final class TrafficOptions {
         if (first.isBefore(EARLIEST_START) || first.isAfter(LATEST_START)) {
             throw Failure.misuse("--start must be between the years 1980 and 2900");
         }
+        if (tracks != null && (tracks < 1000 || tracks > 1e8)) {
+            throw Failure.misuse("--tracks must be from 1k to 100M");
+        }
+        Shape sized = tracks == null ? shape : shape.withTracks((int) Math.round(tracks));
         Model model =
-                new Model(shape.withListeners(listeners == null ? usualListeners : (int) Math.round(listeners)), seed);
+                new Model(sized.withListeners(listeners == null ? usualListeners : (int) Math.round(listeners)), seed);
         return new Traffic(
                 model, pace(model, first), new Quirks(late, longestDelay, resent, hot), first.toEpochMilli());
     }

@@ -8,6 +8,7 @@ public final class Diary {
     private int listener;
     private int size;
     private int[] minutes = new int[256];
+    private int[] delays = new int[256];
     private long[] keys = new long[256];
     private int[] firstOnKey = new int[256];
     private int[] table = new int[1024];
@@ -25,12 +26,24 @@ public final class Diary {
     public void add(int minute, long key) {
         if (size == keys.length) {
             minutes = Arrays.copyOf(minutes, 2 * size);
+            delays = Arrays.copyOf(delays, 2 * size);
             keys = Arrays.copyOf(keys, 2 * size);
             firstOnKey = new int[2 * size];
             table = new int[8 * size];
         }
         minutes[size] = minute;
+        delays[size] = 0;
         keys[size++] = key;
+    }
+
+    /** Says that the event added last happened so many minutes before the one in which it arrived. */
+    void delayLast(int delayMinutes) {
+        delays[size - 1] = delayMinutes;
+    }
+
+    /** The minute of the event's own time, which is negative before this day. */
+    int ownMinute(int event) {
+        return minutes[event] - delays[event];
     }
 
     public int size() {

@@ -61,6 +61,7 @@ public record GeneratedPopulation(Model model) implements Population {
             int events = day.load(listener);
             for (int event = 0; event < events; event++) {
                 diary.add(day.minuteOfDay(event), key(day.track(event), day.region()));
+                diary.delayLast(day.delayMinutes(event));
             }
         };
     }
@@ -101,6 +102,7 @@ public record GeneratedPopulation(Model model) implements Population {
                             day.minuteOfDay(event),
                             key(trackAndType, byRegion ? day.region() : 0),
                             key(track, day.region()));
+                    diary.delayLast(day.delayMinutes(event));
                 }
             };
         }

@@ -98,7 +98,7 @@ public final class Trial implements Bounding {
             recorder.minute = minute;
             recorder.key = diary.key(event);
             int countedKeys = 0;
-            if (admission.fit(minute, minute, fingerprint) == CapRule.Fit.FITS) {
+            if (admission.fit(minute, diary.ownMinute(event), fingerprint) == CapRule.Fit.FITS) {
                 countedKeys = admission.count(minute, fingerprint, listenerHash, recorder);
             } else {
                 admission.sampleRefusal(minute, fingerprint, recorder);

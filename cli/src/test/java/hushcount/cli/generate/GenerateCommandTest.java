@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,32 @@ class GenerateCommandTest {
         }
     }
 
+    @Test
+    void theCatalogueHasEveryPlayedTrackOnceAndNoneIsPlayedBeforeItsRelease() throws IOException {
+        Path catalogue = dir.resolve("tracks.csv");
+        List<String> events = lines(
+                "day.csv",
+                "--shape fans --listeners 2k --tracks 20k --late 0 --start 2026-03-06T00:00:00Z --catalogue-out " + catalogue);
+        Map<String, String> released = Files.readAllLines(catalogue).stream()
+                .map(line -> line.split(",", -1))
+                .collect(Collectors.toMap(cells -> cells[0], cells -> cells[5]));
+        int playsOfTodaysReleases = 0;
+        for (String event : events.subList(1, events.size())) {
+            String[] cells = event.split(",", -1);
+            String time = released.getOrDefault(cells[2], "never");
+            assertThat(time.replace("Z", "")).isLessThan(cells[5]);
+            playsOfTodaysReleases += time.startsWith("2026-03-06T") ? 1 : 0;
+        }
+        assertThat(playsOfTodaysReleases).isGreaterThan(100);
+    }
+
+    @Test
+    void aShapeWithoutACatalogueSaysWhichHaveOne() {
+        assertThat(generate("day.csv", "--catalogue-out " + dir.resolve("tracks.csv"))).isNotZero();
+        assertThat(errors.toString()).contains("only the shapes fans and tidewell-fans");
+        assertThat(dir).isEmptyDirectory();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             --rate fast                   | a positive number
@@ -82,6 +110,7 @@ class GenerateCommandTest {
             --schedule 5:1s --rate 5      | takes the place of
             --producer 4/4                | from 0 to N - 1
             --shape round                 | one of albums, casual
+            --tracks 5                    | from 1k to 100M
             --late 2                      | the late share
             --rate 900M --duration 8760h  | no room
             """)
