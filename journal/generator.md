@@ -84,3 +84,22 @@ steadier than the real chart, which flatters any prior taken from earlier days.
 
 `tidewell` peaks at 1.5 million a second, and the regions' clocks make the peak only 1.28 times the mean, so it has 103 billion events, not
 60. With 4 million tracks it had at least 600 million keys, judged from one region's curve of distinct tracks; 1.8 million gives about 310.
+
+## Fans
+
+A second independently written day again undid a gain: pacing took it from 1.67 to 1.42 times a tuned DP-SQLP, while our own days
+showed little harm. Pacing starts within a session, so it matters whether a track's popularity is tied to its place there. `fans` and
+`tidewell-fans` add that and five other traits, and the older shapes' events stayed the same, bit for bit.
+
+| Useful share, 2 million listeners in three regions | 120 points, paced | Unpaced | 250 points, paced | Unpaced |
+|---|---|---|---|---|
+| `playlists` | 23.0 | 24.4 | 21.5 | 22.2 |
+| `fans` with sessions of 8 events, the first try | 25.1 | 27.3 | 25.7 | 26.7 |
+| **`fans` with sessions of 16** | 22.0 | 24.2 | 22.9 | 24.0 |
+
+So pacing costs `fans` 9% at 120 points, against 6% on `playlists` and 15% on the independent day. The harm has the same cause, but is still smaller.
+
+Lanes space all of a session's events evenly, so they cannot make a run of skips, or a batch. These shapes have a `Timetable` instead:
+2,048 ready-made sessions share one cycle of indexes, and each event takes the first free slot at or after its own time. An event is still
+a function of its index, and the file now has the same timing as the benchmark's view. Making every listener's day and sorting the events would
+have been simpler, but needs the whole day in memory.

@@ -39,13 +39,15 @@ public final class Model {
         this.day = day;
         this.seed = seed;
         tasteSeed = seedFor(Purpose.TASTE);
+        Shape.Queues queues = shape.queues();
+        // Runs of skips add events to a session but hardly any time.
+        int medianSession = queues != null && queues.fans() ? 16 : 8;
         sessionLengths = shape.withinCaps()
                 ? new SessionLengths(6, LONGEST_SESSION_WITHIN_CAPS)
-                : new SessionLengths(8, LONGEST_SESSION);
+                : new SessionLengths(medianSession, LONGEST_SESSION);
         audience = new Audience(shape, sessionLengths.mean());
         long catalogueSeed = seedFor(Purpose.CATALOGUE);
         catalogue = new Catalogue(shape, catalogueSeed);
-        Shape.Queues queues = shape.queues();
         if (queues == null) {
             habits = new ChartHabits(shape, catalogue, tasteSeed, ~catalogueSeed);
         } else if (queues.fans()) {
