@@ -46,8 +46,8 @@ final class ThreeCopies implements AutoCloseable {
 
     ThreeCopies(Genesis genesis, Origin origin, Path folder) throws IOException {
         this.genesis = genesis;
-        leader = new Copy(origin, folder.resolve("leader"), Long.MAX_VALUE / 4);
-        warm = new Copy(origin, folder.resolve("warm"), Long.MAX_VALUE / 4);
+        leader = new Copy(origin, folder.resolve("leader"), InlineHost.ROOM_FOR_ALL_SLOTS);
+        warm = new Copy(origin, folder.resolve("warm"), InlineHost.ROOM_FOR_ALL_SLOTS);
         cold = new Copy(origin, folder.resolve("cold"), 0);
         copies.addAll(List.of(leader, warm, cold));
     }
@@ -74,18 +74,17 @@ final class ThreeCopies implements AutoCloseable {
         }
     }
 
-    final class Copy implements Host {
+    final class Copy {
         final Judging judging;
         final ShardFiles files;
         long nanos;
 
         private final Path snapshot;
-        private final long allowance;
+        private final InlineHost host;
         private final Committed committed;
-        private final Deque<Task> tasks = new ArrayDeque<>();
 
         private Copy(Origin origin, Path folder, long allowance) throws IOException {
-            this.allowance = allowance;
+            host = new InlineHost(proposed::add, allowance);
             snapshot = folder.resolve("snapshot");
             committed = Committed.empty(genesis, origin, origin.shards().getFirst());
             files = ShardFiles.empty(
@@ -94,7 +93,7 @@ final class ThreeCopies implements AutoCloseable {
                     committed.standing().range(),
                     LedgerLimits.DEFAULT.files());
             judging = new Judging(
-                    genesis.countKey(), this, LedgerLimits.DEFAULT.judging(), committed.commit(files.reading()));
+                    genesis.countKey(), host, LedgerLimits.DEFAULT.judging(), committed.commit(files.reading()));
         }
 
         private void apply(byte[] bytes) throws IOException {
@@ -126,46 +125,8 @@ final class ThreeCopies implements AutoCloseable {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-                task.run();
-                task.finish();
-            }
+            host.runTasks();
             nanos += THREADS.getCurrentThreadCpuTime() - start;
-        }
-
-        @Override
-        public void propose(Position position, byte[] entry) {
-            proposed.add(entry);
-        }
-
-        @Override
-        public void start(Task task, Task.Kind kind) {
-            tasks.add(task);
-        }
-
-        @Override
-        public void filesFailed(IOException cause) {
-            throw new UncheckedIOException(cause);
-        }
-
-        @Override
-        public int firstKeptDay() {
-            return 0;
-        }
-
-        @Override
-        public long slotAllowance() {
-            return allowance;
-        }
-
-        @Override
-        public void findOlderIds(EventColumns events, int[] countedMinutes) {
-            Arrays.fill(countedMinutes, -1);
-        }
-
-        @Override
-        public long randomLong() {
-            return 1;
         }
     }
 }

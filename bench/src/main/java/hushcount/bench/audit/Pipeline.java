@@ -1,5 +1,6 @@
 package hushcount.bench.audit;
 
+import java.io.UncheckedIOException;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -20,14 +21,10 @@ import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.DayRules;
-import hushcount.server.ledger.state.Entry;
-import hushcount.server.ledger.state.Image;
-import hushcount.server.ledger.state.Ledger;
 import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.EventBatch;
@@ -48,7 +45,6 @@ final class Pipeline implements AutoCloseable {
     private static final Genesis.HashKey KEY = new Genesis.HashKey(1, 2);
     private static final Genesis GENESIS =
             new Genesis("audit", KEY, KEY, KEY, 1, List.of(), Settings.DEFAULT, List.of(), null);
-    private static final Scratch SCRATCH = new Scratch(Path.of(System.getProperty("java.io.tmpdir")));
     private static final Origin ORIGIN = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, HashRange.ALL)));
 
     private final KeyHasher hasher = new KeyHasher(KEY);
@@ -60,8 +56,7 @@ final class Pipeline implements AutoCloseable {
     private final List<KnownKey> knownKeys;
     private final SplittableRandom secrets;
     private final DayRules rules;
-    private Ledger ledger =
-            Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst());
+    private final LoneLedger ledger = new LoneLedger(GENESIS, ORIGIN);
     private DayLog log = new DayLog(file);
     private Plan plan;
     private DayTally counter;
@@ -103,8 +98,7 @@ final class Pipeline implements AutoCloseable {
 
     /** Closes all minutes before this one, and then judges the events. */
     void send(int minute, EventBatch... batches) {
-        for (Chunk chunk : ledger.apply(new Entry(List.of(rules), millis(minute), 0, List.of(batches)))
-                .chunks()) {
+        for (Chunk chunk : judge(minute, List.of(batches))) {
             Slice rows = new Slice(0, chunk.body(), 0, chunk.body().length);
             counter.accept(
                     chunk.header().from(),
@@ -112,6 +106,14 @@ final class Pipeline implements AutoCloseable {
             for (boolean closed = true; closed; ) {
                 closed = counter.closeMinute();
             }
+        }
+    }
+
+    private List<Chunk> judge(int minute, List<EventBatch> batches) {
+        try {
+            return ledger.judge(rules, millis(minute), batches);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -135,37 +137,7 @@ final class Pipeline implements AutoCloseable {
         plan = bug == Bug.FRESH_NOISE ? newPlan() : plan;
         counter = DayTally.restore(Objects.requireNonNull(log.contents()), plan, hasher, pages);
         counter.addKnownKeys(knownKeys);
-
-        try (Ledger old = ledger;
-                Image image = old.image()) {
-            ledger = Ledger.restore(GENESIS, SCRATCH, Objects.requireNonNull(image.next()));
-            if (bug == Bug.FORGOTTEN_CAPS && image.next() != null) {
-                loadAStrangersTables();
-            } else {
-                loadTables(image);
-            }
-        }
-    }
-
-    private void loadTables(Image image) {
-        for (byte[] piece = image.next(); piece != null; piece = image.next()) {
-            ledger.load(piece);
-        }
-    }
-
-    /** Those of a ledger that has seen nobody but one listener who is in no trial. */
-    private void loadAStrangersTables() {
-        List<String> fields = calibration.parameters().fields();
-        EventBatch.Writer event = new EventBatch.Writer(fields).add(0, -1, 0, millis(0));
-        fields.forEach(event::value);
-        try (Ledger other =
-                Ledger.empty(GENESIS, SCRATCH, ORIGIN, ORIGIN.shards().getFirst())) {
-            other.apply(new Entry(List.of(rules), millis(0), 0, List.of(event.finish())));
-            try (Image image = other.image()) {
-                Objects.requireNonNull(image.next());
-                loadTables(image);
-            }
-        }
+        ledger.restart(bug != Bug.FORGOTTEN_CAPS);
     }
 
     /** Writes the saved minutes as a closed day's file. The caller closes the archive. */

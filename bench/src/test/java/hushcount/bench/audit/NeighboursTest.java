@@ -1,5 +1,7 @@
 package hushcount.bench.audit;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -164,15 +166,20 @@ class NeighboursTest {
     private static List<KeyCounts> publish(Calibration calibration, List<Play> plays, List<byte[]> keys)
             throws IOException {
         try (Pipeline day = new Pipeline(calibration, Bug.NONE, 1)) {
-            for (Play play : plays) {
-                EventBatch.Writer event = new EventBatch.Writer(
-                                calibration.parameters().fields())
-                        .add(play.listener(), 0, play.id(), Pipeline.millis(play.minute()));
-                play.key().forEach(event::value);
-                day.send(play.minute(), event.finish());
-            }
+            plays.stream()
+                    .collect(Collectors.groupingBy(Play::minute, TreeMap::new, Collectors.toList()))
+                    .forEach((minute, ofMinute) -> day.send(minute, batchOf(calibration, ofMinute)));
             day.send(Minutes.PER_DAY);
             return day.lookUp(day.history(), keys, LAST_MINUTE);
         }
+    }
+
+    private static EventBatch batchOf(Calibration calibration, List<Play> plays) {
+        EventBatch.Writer events = new EventBatch.Writer(calibration.parameters().fields());
+        for (Play play : plays) {
+            events.add(play.listener(), 0, play.id(), Pipeline.millis(play.minute()));
+            play.key().forEach(events::value);
+        }
+        return events.finish();
     }
 }

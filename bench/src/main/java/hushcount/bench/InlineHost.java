@@ -1,0 +1,68 @@
+package hushcount.bench;
+
+import hushcount.server.ledger.protocol.Host;
+import hushcount.server.ledger.protocol.Position;
+import hushcount.wire.EventColumns;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/** Lets a ledger's copy run on the caller's thread alone, without a node. It erases no day, and its random numbers are all 0. */
+public final class InlineHost implements Host {
+    public static final long ROOM_FOR_ALL_SLOTS = Long.MAX_VALUE / 4;
+
+    private final Consumer<byte[]> proposals;
+    private final long slotAllowance;
+    private final Deque<Task> tasks = new ArrayDeque<>();
+
+    public InlineHost(Consumer<byte[]> proposals, long slotAllowance) {
+        this.proposals = proposals;
+        this.slotAllowance = slotAllowance;
+    }
+
+    /** Does the reads that a node would give to other threads, and those that follow from them. */
+    public void runTasks() {
+        for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+            task.finish();
+        }
+    }
+
+    @Override
+    public void propose(Position position, byte[] entry) {
+        proposals.accept(entry);
+    }
+
+    @Override
+    public void start(Task task, Task.Kind kind) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void filesFailed(IOException cause) {
+        throw new UncheckedIOException(cause);
+    }
+
+    @Override
+    public int firstKeptDay() {
+        return 0;
+    }
+
+    @Override
+    public long slotAllowance() {
+        return slotAllowance;
+    }
+
+    @Override
+    public void findOlderIds(EventColumns events, int[] countedMinutes) {
+        Arrays.fill(countedMinutes, -1);
+    }
+
+    @Override
+    public long randomLong() {
+        return 0;
+    }
+}
