@@ -1,6 +1,5 @@
 package hushcount.bench.audit;
 
-import java.io.UncheckedIOException;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -30,6 +29,7 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;

@@ -1,7 +1,5 @@
 package hushcount.bench.audit;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -20,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -175,7 +175,8 @@ class NeighboursTest {
     }
 
     private static EventBatch batchOf(Calibration calibration, List<Play> plays) {
-        EventBatch.Writer events = new EventBatch.Writer(calibration.parameters().fields());
+        EventBatch.Writer events =
+                new EventBatch.Writer(calibration.parameters().fields());
         for (Play play : plays) {
             events.add(play.listener(), 0, play.id(), Pipeline.millis(play.minute()));
             play.key().forEach(events::value);
