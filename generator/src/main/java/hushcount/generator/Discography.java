@@ -97,7 +97,8 @@ public final class Discography {
         long bits = Dice.roll(Dice.roll(seed, 3), artistOf(track));
         return Dice.spare(bits) < MAJORS_SHARE
                 ? Dice.below(bits, MAJOR_LABELS)
-                : (int) (MAJOR_LABELS * StrictMath.pow(2 + (double) artists / ARTISTS_PER_LABEL / MAJOR_LABELS, Dice.unit(bits)));
+                : (int) (MAJOR_LABELS
+                        * StrictMath.pow(2 + (double) artists / ARTISTS_PER_LABEL / MAJOR_LABELS, Dice.unit(bits)));
     }
 
     /** What comes out on a day since 1970, largest first. */

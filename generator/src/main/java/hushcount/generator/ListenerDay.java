@@ -69,7 +69,8 @@ public final class ListenerDay {
         if (size == events.length) {
             events = Arrays.copyOf(events, 2 * size);
         }
-        events[size++] = millis << TIME_SHIFT | track << TRACK_SHIFT | (long) type.ordinal() << DELAY_BITS | delayMinutes;
+        events[size++] =
+                millis << TIME_SHIFT | track << TRACK_SHIFT | (long) type.ordinal() << DELAY_BITS | delayMinutes;
     }
 
     private void addSession(int listener, long session) {

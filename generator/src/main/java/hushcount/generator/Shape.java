@@ -113,11 +113,33 @@ public record Shape(
      * of skips, rushes for new releases, and devices that send late.
      */
     public static final Shape FANS = new Shape(
-            40_000_000, 60, 1, 80, 8_000_000, 25_000, 3.7, 0.25, 0.01, Turns.NATURAL, new Queues(0.22, 0.38, true), false);
+            40_000_000,
+            60,
+            1,
+            80,
+            8_000_000,
+            25_000,
+            3.7,
+            0.25,
+            0.01,
+            Turns.NATURAL,
+            new Queues(0.22, 0.38, true),
+            false);
 
     /** {@link #TIDEWELL}'s volume with the habits of {@link #FANS}. */
     public static final Shape TIDEWELL_FANS = new Shape(
-            40_000_000, 2523, 1, Regions.COUNT, 1_800_000, 30_000, 3.5, 0.25, 0.02, Turns.NATURAL, new Queues(0.2, 0.3, true), true);
+            40_000_000,
+            2523,
+            1,
+            Regions.COUNT,
+            1_800_000,
+            30_000,
+            3.5,
+            0.25,
+            0.02,
+            Turns.NATURAL,
+            new Queues(0.2, 0.3, true),
+            true);
 
     /** The shapes by the names that commands use. */
     public static final Map<String, Shape> NAMED = Map.of(

@@ -49,7 +49,9 @@ public final class Traffic {
         evenTurns = model.shape().turns() == Shape.Turns.EVEN ? new EvenTurns(model) : null;
         FanHabits fans = model.fanHabits();
         courses = fans == null ? List.of() : fans.courses;
-        timetable = fans == null ? null : new Timetable(courses, pace.events() * 1e6 / pace.length().toNanos());
+        timetable = fans == null
+                ? null
+                : new Timetable(courses, pace.events() * 1e6 / pace.length().toNanos());
     }
 
     public Model model() {
@@ -145,7 +147,8 @@ public final class Traffic {
         event.type = model.type(event.listener, session, position);
         event.track = model.track(event.listener, event.region, session, position, start);
         Course course = courses.get(number);
-        event.timeMillis -= Math.min(course.sentMillis(position) - course.playedMillis(position), 60_000 + delaySpanMillis);
+        event.timeMillis -=
+                Math.min(course.sentMillis(position) - course.playedMillis(position), 60_000 + delaySpanMillis);
     }
 
     private long dueMillis(long index) {

@@ -30,7 +30,8 @@ class FanHabitsTest {
         ListenerDay day = new ListenerDay(MODEL);
         for (int listener = 0; listener < LISTENERS; listener++) {
             for (int at = 0, events = day.load(listener); at < events; at++) {
-                byListener.add(new Heard(listener, day.track(at), day.type(at), day.millisOfDay(at), day.delayMinutes(at)));
+                byListener.add(
+                        new Heard(listener, day.track(at), day.type(at), day.millisOfDay(at), day.delayMinutes(at)));
             }
         }
         List<Heard> byTime = new ArrayList<>();
@@ -60,7 +61,8 @@ class FanHabitsTest {
             assertThat(events.size()).isCloseTo(60 * LISTENERS, withinPercentage(3));
             assertThat(share(events, heard -> heard.delayMinutes() > 0)).isBetween(0.1, 0.2);
             assertThat(share(events, heard -> heard.delayMinutes() > 10)).isBetween(0.02, 0.06);
-            assertThat(share(events, heard -> heard.delayMinutes() < 0 || heard.delayMinutes() > 45)).isZero();
+            assertThat(share(events, heard -> heard.delayMinutes() < 0 || heard.delayMinutes() > 45))
+                    .isZero();
         }
     }
 
@@ -75,10 +77,14 @@ class FanHabitsTest {
             assertThat(skipShares[skipShares.length / 8]).isLessThan(0.05);
             assertThat(skipShares[skipShares.length * 7 / 8]).isGreaterThan(0.35);
 
-            List<Heard> skips = events.stream().filter(heard -> heard.type() == EventType.SKIP).toList();
+            List<Heard> skips = events.stream()
+                    .filter(heard -> heard.type() == EventType.SKIP)
+                    .toList();
             long soonAfterAnother = diaries(skips).stream()
                     .mapToLong(own -> IntStream.range(1, own.size())
-                            .filter(at -> own.get(at).arrivalMillis() - own.get(at - 1).arrivalMillis() < 30_000)
+                            .filter(at -> own.get(at).arrivalMillis()
+                                            - own.get(at - 1).arrivalMillis()
+                                    < 30_000)
                             .count())
                     .sum();
             assertThat(soonAfterAnother).isGreaterThan(skips.size() / 2);
@@ -92,7 +98,8 @@ class FanHabitsTest {
                     .filter(diary -> !MODEL.audience.isBot(diary.getFirst().listener()))
                     .filter(diary -> IntStream.rangeClosed(15, diary.size())
                             .anyMatch(end -> diary.subList(end - 15, end).stream()
-                                    .allMatch(heard -> heard.track() == diary.get(end - 1).track())))
+                                    .allMatch(heard ->
+                                            heard.track() == diary.get(end - 1).track())))
                     .count();
             assertThat((double) loopers / LISTENERS).isBetween(0.01, 0.05);
         }
@@ -129,14 +136,19 @@ class FanHabitsTest {
     private static long sessionsOpeningWith(int track, int start) {
         return IntStream.range(0, LISTENERS)
                 .map(listener -> MODEL.track(
-                        listener, MODEL.regionOf(listener), Course.sessionOf(listener, Dice.roll(1, listener)), 0, start))
+                        listener,
+                        MODEL.regionOf(listener),
+                        Course.sessionOf(listener, Dice.roll(1, listener)),
+                        0,
+                        start))
                 .filter(first -> first == track)
                 .count();
     }
 
     @Test
     void albumsAreUnevenAndEachHasOneArtistAndLabelWhileSomeTracksHaveAGuest() {
-        Map<Integer, List<Integer>> albums = IntStream.range(0, 20_000).boxed().collect(groupingBy(DISCOGRAPHY::albumOf));
+        Map<Integer, List<Integer>> albums =
+                IntStream.range(0, 20_000).boxed().collect(groupingBy(DISCOGRAPHY::albumOf));
         Map<Integer, Long> byLength = albums.values().stream().collect(groupingBy(List::size, counting()));
         assertThat(byLength).hasSizeGreaterThan(10);
         assertThat(byLength.get(1)).isGreaterThan(albums.size() / 3);

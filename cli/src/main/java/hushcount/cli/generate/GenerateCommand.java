@@ -2,16 +2,12 @@ package hushcount.cli.generate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hushcount.generator.CatalogueLines;
-import java.io.BufferedWriter;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
-import java.time.Duration;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
 import hushcount.cli.api.StandardOutput;
 import hushcount.client.HushcountClient;
+import hushcount.generator.CatalogueLines;
 import hushcount.generator.Event;
 import hushcount.generator.EventLines;
 import hushcount.generator.Traffic;
@@ -20,11 +16,15 @@ import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Share;
 import hushcount.generator.load.Tally;
 import java.io.BufferedOutputStream;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -149,7 +149,8 @@ public final class GenerateCommand implements Callable<Integer> {
         double bytes = (double) events * lines.lineLength();
         err().printf("Writing %,d events, %,.1f MB of text.%n", events, bytes / 1e6)
                 .flush();
-        try (OutputStream stream = new BufferedOutputStream(open(file, bytes, "--listeners, --rate or --duration"), BUFFER_BYTES)) {
+        try (OutputStream stream =
+                new BufferedOutputStream(open(file, bytes, "--listeners, --rate or --duration"), BUFFER_BYTES)) {
             stream.write(chosen.header());
             Event event = new Event();
             for (long n = 0; n < events; n++) {

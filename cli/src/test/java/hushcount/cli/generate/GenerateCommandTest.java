@@ -81,7 +81,8 @@ class GenerateCommandTest {
         Path catalogue = dir.resolve("tracks.csv");
         List<String> events = lines(
                 "day.csv",
-                "--shape fans --listeners 2k --tracks 20k --late 0 --start 2026-03-06T00:00:00Z --catalogue-out " + catalogue);
+                "--shape fans --listeners 2k --tracks 20k --late 0 --start 2026-03-06T00:00:00Z --catalogue-out "
+                        + catalogue);
         Map<String, String> released = Files.readAllLines(catalogue).stream()
                 .map(line -> line.split(",", -1))
                 .collect(Collectors.toMap(cells -> cells[0], cells -> cells[5]));
@@ -97,7 +98,8 @@ class GenerateCommandTest {
 
     @Test
     void aShapeWithoutACatalogueSaysWhichHaveOne() {
-        assertThat(generate("day.csv", "--catalogue-out " + dir.resolve("tracks.csv"))).isNotZero();
+        assertThat(generate("day.csv", "--catalogue-out " + dir.resolve("tracks.csv")))
+                .isNotZero();
         assertThat(errors.toString()).contains("only the shapes fans and tidewell-fans");
         assertThat(dir).isEmptyDirectory();
     }
