@@ -67,7 +67,7 @@ public final class ByteWriter {
     /** Writes the length as a varint, then the bytes. */
     public ByteWriter writeBytes(byte[] source, int offset, int length) {
         int at = reserve(Varint.size(length) + length);
-        System.arraycopy(source, offset, bytes, Varint.write(bytes, at, length), length);
+        ShortBytes.copy(source, offset, bytes, Varint.write(bytes, at, length), length);
         return this;
     }
 

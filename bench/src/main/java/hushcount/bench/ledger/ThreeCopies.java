@@ -1,5 +1,6 @@
 package hushcount.bench.ledger;
 
+import hushcount.bench.InlineHost;
 import java.util.function.Consumer;
 import java.util.Locale;
 import java.util.EnumMap;
@@ -64,9 +65,9 @@ final class ThreeCopies implements AutoCloseable {
 
     ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers) throws IOException {
         this.genesis = genesis;
-        leader = new Copy(origin, folder.resolve("leader"), Long.MAX_VALUE / 4);
+        leader = new Copy(origin, folder.resolve("leader"), InlineHost.ROOM_FOR_ALL_SLOTS);
         cold = new Copy(origin, folder.resolve("cold"), 0);
-        warm = new Copy(origin, folder.resolve("warm"), Long.MAX_VALUE / 4);
+        warm = new Copy(origin, folder.resolve("warm"), InlineHost.ROOM_FOR_ALL_SLOTS);
         copies.addAll(withFollowers ? List.of(leader, cold, warm) : List.of(leader));
     }
 
@@ -94,18 +95,17 @@ final class ThreeCopies implements AutoCloseable {
         }
     }
 
-    final class Copy implements Host {
+    final class Copy {
         final Judging judging;
         final ShardFiles files;
 
         private final Path snapshot;
-        private final long allowance;
+        private final InlineHost host;
         private final Committed committed;
-        private final Deque<Map.Entry<Task, Task.Kind>> tasks = new ArrayDeque<>();
         private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
 
         private Copy(Origin origin, Path folder, long allowance) throws IOException {
-            this.allowance = allowance;
+            host = new InlineHost(proposed::add, allowance);
             snapshot = folder.resolve("snapshot");
             committed = Committed.empty(genesis, origin, origin.shards().getFirst());
             files = ShardFiles.empty(
@@ -114,7 +114,7 @@ final class ThreeCopies implements AutoCloseable {
                     committed.standing().range(),
                     LedgerLimits.DEFAULT.files());
             judging = new Judging(
-                    genesis.countKey(), this, LedgerLimits.DEFAULT.judging(), committed.commit(files.reading()));
+                    genesis.countKey(), host, LedgerLimits.DEFAULT.judging(), committed.commit(files.reading()));
         }
 
         long nanos() {
@@ -153,11 +153,11 @@ final class ThreeCopies implements AutoCloseable {
         /** With the reads that the work starts. */
         private void time(Phase phase, Work work) {
             timeAlone(phase, work);
-            for (var task = tasks.poll(); task != null; task = tasks.poll()) {
-                boolean isLookUp = task.getValue() == Task.Kind.LOOK_UP;
-                timeAlone(isLookUp ? Phase.LOOK_UP : Phase.REFRESH, task.getKey()::run);
-                timeAlone(isLookUp ? Phase.JUDGE : Phase.REFRESH, task.getKey()::finish);
-            }
+            host.runTasks((task, kind) -> {
+                boolean isLookUp = kind == Host.Task.Kind.LOOK_UP;
+                timeAlone(isLookUp ? Phase.LOOK_UP : Phase.REFRESH, task::run);
+                timeAlone(isLookUp ? Phase.JUDGE : Phase.REFRESH, task::finish);
+            });
         }
 
         private void timeAlone(Phase phase, Work work) {
@@ -168,41 +168,6 @@ final class ThreeCopies implements AutoCloseable {
                 throw new UncheckedIOException(e);
             }
             nanos.merge(phase, THREADS.getCurrentThreadCpuTime() - start, Long::sum);
-        }
-
-        @Override
-        public void propose(Position position, byte[] entry) {
-            proposed.add(entry);
-        }
-
-        @Override
-        public void start(Task task, Task.Kind kind) {
-            tasks.add(Map.entry(task, kind));
-        }
-
-        @Override
-        public void filesFailed(IOException cause) {
-            throw new UncheckedIOException(cause);
-        }
-
-        @Override
-        public int firstKeptDay() {
-            return 0;
-        }
-
-        @Override
-        public long slotAllowance() {
-            return allowance;
-        }
-
-        @Override
-        public void findOlderIds(EventColumns events, int[] countedMinutes) {
-            Arrays.fill(countedMinutes, -1);
-        }
-
-        @Override
-        public long randomLong() {
-            return 1;
         }
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.privacy.Tree;
 import hushcount.privacy.Calibration;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
@@ -17,10 +18,10 @@ import java.util.stream.Stream;
  * @param slots in the order of their ranges, which tile the shard's
  */
 record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<Run> runs, List<SlotFiles> slots) {
-    /**
-     * The tails may grow to the images' size divided by this. Longer tails make for fewer checkpoints, and slower opening.
-     */
-    private static final int IMAGE_BYTES_A_TAIL_BYTE = 2;
+    // The tails' bytes over the images'. Longer tails make for fewer checkpoints, but take memory, disk, and time to open.
+    private static final double TAIL_SHARE_UNDER_SMALL_CAPS = 1.5;
+    private static final double LONGEST_TAIL_SHARE = 1;
+    private static final double TAIL_SHARE_AT_MIDNIGHT = 0.2;
 
     /** Leaves out the runs that no slot lacks. */
     DayLayout {
@@ -78,17 +79,34 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
         if (runs.size() > limits.mostRuns()) {
             return slots.stream().min(Comparator.comparingLong(SlotFiles::firstRun));
         }
-        long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
-        return tailBytes() > Math.max(limits.leastTailBytes(), imageBytes / IMAGE_BYTES_A_TAIL_BYTE)
+        return overdueBytes(limits) > 0
                 ? slots.stream().max(Comparator.comparingDouble(slot -> slot.tailBytes() / (slot.imageBytes() + 1.0)))
                 : Optional.empty();
+    }
+
+    /** By how much the tails are longer than they may be. */
+    long overdueBytes(Limits limits) {
+        long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
+        return Math.max(0, tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare())));
+    }
+
+    /**
+     * Heavy listeners fill a cluster's memory and disks only at midnight. Until then their tails may use the room that the
+     * images will grow into. Light listeners' state is small at any hour.
+     */
+    private double tailShare() {
+        if (!calibration.parameters().hasLargeCaps(0)) {
+            return TAIL_SHARE_UNDER_SMALL_CAPS;
+        }
+        double minutes = slots.stream().mapToInt(SlotFiles::minute).max().orElseThrow() + 1;
+        return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + (Tree.MINUTES - minutes) / minutes);
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + limits.runBytes(), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, 2 * imageBytes / IMAGE_BYTES_A_TAIL_BYTE) / effectBytes;
+        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare())) / effectBytes;
     }
 
     DayLayout withRun(Run run) {

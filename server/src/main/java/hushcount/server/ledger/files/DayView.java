@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
@@ -18,7 +19,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
     List<SlotInfo> slots() {
         List<SlotInfo> slots = new ArrayList<>();
         for (SlotFiles slot : layout.slots()) {
-            long bytes = slot.imageBytes() + slot.tailBytes() + pendingBytesOf(slot);
+            long bytes = slot.imageBytes() + EffectLayout.of(layout.calibration()).bytesWhenReplayed(slot.tailBytes() + pendingBytesOf(slot));
             slots.add(new SlotInfo(slot.range(), slot.generation(), bytes));
         }
         return slots;

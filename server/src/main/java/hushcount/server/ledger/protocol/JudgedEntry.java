@@ -1,5 +1,6 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.wire.Varint;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -26,7 +27,6 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
     /** Entries of versions 1, 2 and 4 hold events that are yet to be judged. */
     private static final int VERSION = 3;
 
-    private static final int USUAL_HEAD_BYTES = 64;
 
     /** What the entry's events add to one day. */
     public record DayPart(int day, Rows rows, Effects effects) {
@@ -41,20 +41,20 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
             return effects.count() * effects.size();
         }
 
-        int bytes() {
-            return rows.length() + effectBytes();
+        private int bytes() {
+            return Varint.size(day) + Varint.size(effects.count()) + Varint.size(effects.size()) + Varint.size(rows.length()) + rows.length() + effectBytes();
         }
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter(USUAL_HEAD_BYTES
-                + stamps.size() * 2 * Long.BYTES
-                + days.stream().mapToInt(DayPart::bytes).sum());
+        ByteWriter out = new ByteWriter();
         position.writeTo(out.writeByte(VERSION));
         advance.writeTo(out);
         out.writeVarint(stamps.size());
         stamps.forEach(stamp -> out.writeLong(stamp.producer()).writeLong(stamp.number()));
         out.writeVarint(days.size());
+        // An array of the exact size spares a copy of the whole entry.
+        out = new ByteWriter(out.size() + days.stream().mapToInt(DayPart::bytes).sum()).writeRaw(out.array(), 0, out.size());
         for (DayPart part : days) {
             out.writeVarint(part.day).writeVarint(part.effects.count()).writeVarint(part.effects.size());
             out.writeBytes(part.rows.bytes(), part.rows.offset(), part.rows.length());
@@ -62,7 +62,7 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
         for (DayPart part : days) {
             out.writeRaw(part.effects.bytes(), part.effects.offset(), part.effectBytes());
         }
-        return out.toByteArray();
+        return out.array();
     }
 
     /** Whether the bytes are such an entry, and not one of an older kind. */
