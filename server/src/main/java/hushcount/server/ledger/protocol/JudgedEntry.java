@@ -47,14 +47,15 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter();
-        position.writeTo(out.writeByte(VERSION));
-        advance.writeTo(out);
-        out.writeVarint(stamps.size());
-        stamps.forEach(stamp -> out.writeLong(stamp.producer()).writeLong(stamp.number()));
-        out.writeVarint(days.size());
+        ByteWriter head = new ByteWriter();
+        position.writeTo(head.writeByte(VERSION));
+        advance.writeTo(head);
+        head.writeVarint(stamps.size());
+        stamps.forEach(stamp -> head.writeLong(stamp.producer()).writeLong(stamp.number()));
+        head.writeVarint(days.size());
         // An array of the exact size spares a copy of the whole entry.
-        out = new ByteWriter(out.size() + days.stream().mapToInt(DayPart::bytes).sum()).writeRaw(out.array(), 0, out.size());
+        ByteWriter out = new ByteWriter(head.size() + days.stream().mapToInt(DayPart::bytes).sum());
+        out.writeRaw(head.array(), 0, head.size());
         for (DayPart part : days) {
             out.writeVarint(part.day).writeVarint(part.effects.count()).writeVarint(part.effects.size());
             out.writeBytes(part.rows.bytes(), part.rows.offset(), part.rows.length());

@@ -57,7 +57,7 @@ public final class Slot implements AutoCloseable {
 
     /** The slot's own memory. It must not be read after the slot has changed or closed. */
     public MemorySegment image() {
-        ImageHeader.of(region(), range, ids, idCapacity, onlyIds).writeTo(region().used());
+        ImageHeader.of(region(), range, onlyIds).writeTo(region().used());
         return region().used();
     }
 
