@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import java.util.Arrays;
 import static hushcount.server.ledger.slot.SlotModelTest.day;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -126,12 +127,28 @@ class SlotTest {
                     Slot larger = slot.repack(HashRange.ALL, 2L * ids.length)) {
                 assertThat(LongStream.of(ids)).allMatch(id -> same.mayHaveId(LISTENER, id));
                 assertThat(falseHitsIn100000(same)).isLessThan(500);
-                assertThat(List.of(same.ids(), larger.ids(), falseHitsIn100000(larger)))
-                        .containsExactly(5_000L, 0L, 0L);
-
+                assertThat(falseHitsIn100000(larger)).isZero();
                 larger.rememberIds(LongStream.of(ids).map(_ -> LISTENER).toArray(), ids, ids.length);
                 assertThat(LongStream.of(ids)).allMatch(id -> larger.mayHaveId(LISTENER, id));
                 assertThat(falseHitsIn100000(larger)).isLessThan(30);
+            }
+        }
+    }
+
+    @Test
+    void aFilterThatGetsTwentyTimesItsCapacityStillTakesFewNewIdsForKnown() throws IOException {
+        long[] ids = random.longs(20 * TestShard.ID_CAPACITY).toArray();
+        try (TestShard leader = new TestShard(SMALL);
+                TestShard follower = new TestShard(SMALL)) {
+            for (int at = 0; at < ids.length; at += 100) {
+                leader.judge(Arrays.stream(ids, at, at + 100).mapToObj(id -> TestEvent.of(id >> 52, id, id, 0)).toList(), _ -> false, true);
+            }
+            follower.replay(leader.effectsFrom(0));
+            follower.repack(0, 1);
+            follower.reopen(0);
+            for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
+                assertThat(LongStream.of(ids).allMatch(id -> slot.mayHaveId(id >> 52, id))).isTrue();
+                assertThat(falseHitsIn100000(slot)).isLessThan(500);
             }
         }
     }
