@@ -109,6 +109,10 @@ public final class CapRule {
                 : fit;
     }
 
+    boolean affords(long spentUnits) {
+        return spentUnits <= budget;
+    }
+
     /** That {@link Pacing} keeps an event which fits. */
     double chance(long listener, int minute) {
         return Pacing.chance(pacing(listener), ofDemand, spent(listener), budget, minute);

@@ -1,21 +1,17 @@
 package hushcount.server.ledger.protocol;
 
+import java.util.Map;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.slot.EffectLayout;
-import hushcount.server.ledger.slot.Effects;
-import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
 import hushcount.wire.SipLanes;
 import java.util.stream.IntStream;
 
 /**
- * Takes an entry's rows to the outflow, and checks on the way that they are exactly the keys for which its effects charged
- * listeners. Copies do not judge, so without this a leader's fault could count an event that no cap has paid for. The
+ * Takes an entry's rows to the outflow, and checks on the way that its effects have paid for each of them
+ * ({@link RowMatch}). Copies do not judge, so without this a leader's fault could count an event that no cap has paid for. The
  * rows of a day that was erased before this copy came to the entry go unchecked.
  */
 final class RowChecker {
@@ -27,25 +23,19 @@ final class RowChecker {
     private final int[] starts = new int[BLOCK];
     private final int[] lengths = new int[BLOCK];
     private final long[] hashes = new long[BLOCK];
-
-    /** The effect that the last row belonged to. */
-    private int effect;
-    /** A bit for each of that effect's keys whose row is yet to come. */
-    private int owedKeys;
+    private final Map<Long, ReservedKey> reservedKeys;
 
     RowChecker(Genesis.HashKey countKey) {
         this.countKey = countKey;
+        reservedKeys = ReservedKey.byHash(countKey);
     }
 
     /** @throws MismatchException if they disagree. Some rows may be in the outflow then, so it must not be used again. */
     void pass(JudgedEntry.DayPart part, Calibration calibration, Outflow outflow) {
-        EffectLayout layout = EffectLayout.of(calibration);
-        FieldHasher fields = new FieldHasher(calibration.parameters(), countKey.k0());
+        RowMatch match = new RowMatch(part, calibration, countKey.k0(), reservedKeys);
         Rows rows = part.rows();
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
         boolean isErased = part.isErased();
-        effect = -1;
-        owedKeys = 0;
         for (int minute = 0; in.hasRemaining(); ) {
             if (rows.bytes()[in.position()] == Rows.MINUTE_FOLLOWS) {
                 in.skip(1);
@@ -56,13 +46,14 @@ final class RowChecker {
             }
             int count = readBlock(in);
             hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
-            if (!isErased) {
-                matchBlock(part, layout, fields, Minutes.ofDay(minute), count);
+            int minuteOfDay = Minutes.ofDay(minute);
+            for (int row = 0; row < count && !isErased; row++) {
+                match.takeRow(starts[row], starts[row] + lengths[row], hashes[row], minuteOfDay);
             }
             outflow.addAll(minute, hashes, rows.bytes(), starts, lengths, IN_ORDER, count);
         }
-        if (!isErased && turnToOwedKey(part.effects(), layout)) {
-            throw new MismatchException("an event was charged, but has no row");
+        if (!isErased) {
+            match.finish();
         }
     }
 
@@ -75,32 +66,5 @@ final class RowChecker {
             count++;
         }
         return count;
-    }
-
-    private void matchBlock(
-            JudgedEntry.DayPart part, EffectLayout layout, FieldHasher fields, int minuteOfDay, int count) {
-        Effects effects = part.effects();
-        for (int row = 0; row < count; row++) {
-            int keyIndex = KeyCodec.keyIndex(part.rows().bytes(), starts[row]);
-            if (keyIndex >= Parameters.MAX_KEYS) {
-                continue;
-            }
-            if (!turnToOwedKey(effects, layout)
-                    || Integer.numberOfTrailingZeros(owedKeys) != keyIndex
-                    || Effects.minuteOf(effects.mark(effect)) != minuteOfDay
-                    || !layout.isOfKey(
-                            effects, effect, keyIndex, fields.hash(part.rows().bytes(), starts[row], hashes[row]))) {
-                throw new MismatchException("a row is not that of the event that was charged");
-            }
-            owedKeys &= owedKeys - 1;
-        }
-    }
-
-    /** Returns false if no effect is left that needs a row. */
-    private boolean turnToOwedKey(Effects effects, EffectLayout layout) {
-        while (owedKeys == 0 && effect + 1 < effects.count()) {
-            owedKeys = layout.countedKeys(effects, ++effect);
-        }
-        return owedKeys != 0;
     }
 }

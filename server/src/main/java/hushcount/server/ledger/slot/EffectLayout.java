@@ -26,6 +26,12 @@ public record EffectLayout(int keys) {
         return counted;
     }
 
+    /** Whether the effect's play of that key index has this minute, and this step of the ladder of prices. */
+    public boolean isChargedAt(Effects effects, int effect, int keyIndex, int minuteOfDay, int priceStep) {
+        long play = effects.play(effect, keyIndex);
+        return Play.minute(play) == minuteOfDay && Play.priceStep(play) == priceStep;
+    }
+
     /** Whether the effect is on the key for which the {@link FieldHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
         return Play.areOnOneKey(

@@ -8,7 +8,7 @@ import java.util.Objects;
  * a slot. It names its listener in full, so it does not depend on how a copy has cut the listeners into slots.
  *
  * <pre>
- * effect: listener hash (8), id fingerprint (8), listener tag (4),
+ * effect: listener hash (8), id fingerprint (8), listener tag (4), the event's {@linkplain hushcount.privacy.SampleAudit samples} (2),
  *         and for the main key and each rollup: its {@link Play} (8), the listener's cap state afterwards (8)
  * </pre>
  *
@@ -23,7 +23,8 @@ public record Effects(byte[] bytes, int offset, int count, int size) {
 
     static final int ID = 8;
     static final int TAG = 16;
-    static final int KEYS = 20;
+    static final int SAMPLES = 20;
+    static final int KEYS = 22;
     static final int CAP_STATE_IN_KEY = 8;
     static final int KEY_BYTES = 16;
 
@@ -56,11 +57,15 @@ public record Effects(byte[] bytes, int offset, int count, int size) {
         return (int) play(effect, 0) & (Play.REFUSED | Play.MINUTE_MASK);
     }
 
+    public int samples(int effect) {
+        return LittleEndian.getInt(bytes, start(effect) + SAMPLES) & 0xFFFF;
+    }
+
     long play(int effect, int keyIndex) {
         return LittleEndian.getLong(bytes, start(effect) + KEYS + KEY_BYTES * keyIndex);
     }
 
-    long capState(int effect, int keyIndex) {
+    public long capState(int effect, int keyIndex) {
         return LittleEndian.getLong(bytes, start(effect) + KEYS + KEY_BYTES * keyIndex + CAP_STATE_IN_KEY);
     }
 

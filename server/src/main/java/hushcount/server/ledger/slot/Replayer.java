@@ -93,7 +93,8 @@ final class Replayer {
                 plays[keyIndex] = effects.play(effect, keyIndex);
                 capStates[keyIndex] = effects.capState(effect, keyIndex);
             }
-            slot.apply(Listeners.find(region, hash, tag, guesses[at]), hash, tag, plays, capStates);
+            int samples = slot.apply(Listeners.find(region, hash, tag, guesses[at]), hash, tag, plays, capStates);
+            slot.hasWrongSamples |= samples != effects.samples(effect);
         }
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Calibration;
 import hushcount.server.store.HugePages;
 import hushcount.wire.HashRange;
@@ -16,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slot implements AutoCloseable {
     final Precision[] precisions;
+    /** Whether a replayed effect's samples differ from what its listener's cap states before and after it give. */
+    boolean hasWrongSamples;
 
     private final Calibration calibration;
+    private final SampleAudit sampleAudit;
     private final HashRange range;
     private final long idCapacity;
     private @Nullable Region region;
@@ -27,6 +31,7 @@ public final class Slot implements AutoCloseable {
     private Slot(Calibration calibration, Precision[] precisions, HashRange range, long idCapacity, Region region) {
         this.calibration = calibration;
         this.precisions = precisions;
+        this.sampleAudit = new SampleAudit(calibration);
         this.range = range;
         this.idCapacity = idCapacity;
         this.region = region;
@@ -124,21 +129,24 @@ public final class Slot implements AutoCloseable {
      *
      * @param found the listener's number, or {@link Listeners#ABSENT}
      * @param plays by key index, as {@code capStates} is
+     * @return the event's {@linkplain SampleAudit samples}
      */
-    void apply(int found, long hash, int tag, long[] plays, long[] capStates) {
+    int apply(int found, long hash, int tag, long[] plays, long[] capStates) {
         Region open = region();
         int listener = found == Listeners.ABSENT ? Listeners.add(open, hash, tag, plays) : found;
         open.makeRoomForPlays(plays.length);
         // The main key stands apart, since most days have no other, and setting up a loop costs as much as its body.
-        applyKey(open, listener, 0, plays[0], capStates[0]);
+        int samples = applyKey(open, listener, hash, 0, plays[0], capStates[0]);
         for (int rollup = 1; rollup < plays.length; rollup++) {
-            applyKey(open, listener, rollup, plays[rollup], capStates[rollup]);
+            samples |= applyKey(open, listener, hash, rollup, plays[rollup], capStates[rollup]);
         }
+        return samples;
     }
 
-    private static void applyKey(Region open, int listener, int keyIndex, long play, long capState) {
+    private int applyKey(Region open, int listener, long hash, int keyIndex, long play, long capState) {
         long head = open.head(listener);
         long account = Head.account(head, keyIndex);
+        long before = Head.capState(account);
         Head.setCapState(account, capState);
         if (Play.isCounted(play)) {
             if (Play.keyIndex(play) != keyIndex) {
@@ -147,6 +155,7 @@ public final class Slot implements AutoCloseable {
             Head.notePlay(account, Play.minute(play));
             RecentPlays.append(open, listener, Head.fingerprinted(head, open.keys, keyIndex, play));
         }
+        return sampleAudit.samplesBetween(keyIndex, before, capState, Play.isCounted(play), hash);
     }
 
     /** Indexes the replayed plays now, so that the judging thread need not before its first verdict. */
@@ -161,7 +170,7 @@ public final class Slot implements AutoCloseable {
      *
      * @param newIdCapacity if it is this slot's, the filter is copied. Otherwise the new filter is empty, and the caller
      *     must give it all of the part's ids by {@link #rememberId}.
-     * @throws AuditException if the part's effects since the last repacking break the caps, or charge too little
+     * @throws AuditException if the part's effects since the last repacking break the caps, charge too little, or have wrong samples
      */
     public Slot repack(HashRange part, long newIdCapacity) throws AuditException {
         if (!range.contains(part.first()) || !range.contains(part.last())) {
@@ -171,6 +180,10 @@ public final class Slot implements AutoCloseable {
         boolean keepsFilter = newIdCapacity == idCapacity;
         Region packed = new Repacker(calibration, precisions, region(), part)
                 .repack(keepsFilter ? region().filterLines : filterLines);
+        if (hasWrongSamples) {
+            packed.close();
+            throw new AuditException("the ledger's log has an event that does not follow from its listener's last cap state");
+        }
         Slot slot = new Slot(calibration, precisions, part, newIdCapacity, packed);
         slot.onlyIds = onlyIds;
         if (keepsFilter) {

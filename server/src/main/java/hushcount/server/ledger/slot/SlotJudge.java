@@ -195,7 +195,9 @@ public final class SlotJudge {
             LittleEndian.putLong(bytes, keyAt + Effects.CAP_STATE_IN_KEY, admission.capStates[keyIndex]);
         }
         slot.rememberId(hash, id);
-        slot.apply(listener, hash, tag, plays, admission.capStates);
+        int samples = slot.apply(listener, hash, tag, plays, admission.capStates);
+        bytes[at + Effects.SAMPLES] = (byte) samples;
+        bytes[at + Effects.SAMPLES + 1] = (byte) (samples >>> Byte.SIZE);
     }
 
     private static Verdict verdictFor(CapRule.Fit fit) {

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.Parameters;
 import static hushcount.server.ledger.slot.SlotModelTest.day;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -105,6 +106,22 @@ class SlotAuditTest {
             copy.replay(effects);
 
             expectAuditToFail(copy, UNDERCHARGED);
+        }
+    }
+
+    /** The bits are those of a tally, of the delays and of a level. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8, 9})
+    void aSampleThatTheCapStatesDoNotShow(int bit) {
+        Calibration day = Calibration.of(Parameters.DEFAULT);
+        try (TestShard leader = new TestShard(day);
+                TestShard copy = new TestShard(day)) {
+            leader.judge(play(0, 0));
+            Effects effects = leader.effectsFrom(0);
+            effects.bytes()[Effects.SAMPLES + bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            copy.replay(effects);
+
+            expectAuditToFail(copy, "does not follow from its listener's last cap state");
         }
     }
 

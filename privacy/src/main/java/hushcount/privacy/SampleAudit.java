@@ -1,0 +1,94 @@
+package hushcount.privacy;
+
+import java.util.stream.IntStream;
+
+/**
+ * Checks what a listener adds to the {@link Tallies}, the {@link Activity} and the {@link Delays}, for a copy that did not judge
+ * the events. Immutable.
+ *
+ * <p>The bounds on those keys rest on three figures in a cap state that only rise: the points spent, the tallies' capacity used,
+ * and the levels reached. An event's <i>samples</i> are 14 bits that say what follows from the rise that it caused:
+ *
+ * <pre>
+ * low bits first: for each key index, whether it used the tallies' capacity (8), whether the delays sample it (1), levels reached (5)
+ * </pre>
+ *
+ * A copy compares the samples with the event's rows at once, which needs only the new cap states. It compares them with the old
+ * cap states later, when it has the listener in memory.
+ */
+public final class SampleAudit {
+    /** In place of samples, if no event leads from the one cap state to the other. It has all bits set. */
+    public static final int IMPOSSIBLE = -1;
+
+    private static final int DELAY = 1 << Parameters.MAX_KEYS;
+    private static final int LEVELS_SHIFT = Parameters.MAX_KEYS + 1;
+
+    private final CapRule[] rules;
+    private final TallyRule[] tallyRules;
+    private final boolean measuresDelays;
+
+    public SampleAudit(Calibration calibration) {
+        Parameters parameters = calibration.parameters();
+        rules = IntStream.range(0, parameters.capRules())
+                .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
+                .toArray(CapRule[]::new);
+        tallyRules = IntStream.range(0, parameters.estimation().enabled() ? rules.length : 0)
+                .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
+                .toArray(TallyRule[]::new);
+        measuresDelays = parameters.versions().measuresDelays();
+    }
+
+    /** One key index's part of an event's samples, or {@link #IMPOSSIBLE}. The parts are joined with a bitwise or. */
+    public int samplesBetween(int keyIndex, long before, long after, boolean counted, long listenerHash) {
+        long spent = CapRule.spent(after);
+        long charge = spent - CapRule.spent(before);
+        int tallied = CapRule.tallied(after) - CapRule.tallied(before);
+        boolean isChargeRight = counted ? charge >= KeySpec.UNITS && rules[keyIndex].affords(spent) : charge == 0;
+        if (!isChargeRight || tallied < 0 || tallied > 1) {
+            return IMPOSSIBLE;
+        }
+        if (keyIndex > 0) {
+            return tallied << keyIndex;
+        }
+        int levels = rules[0].activityLevels(after) - rules[0].activityLevels(before);
+        boolean delay = measuresDelays && DelaySample.takes(CapRule.spent(before), spent, listenerHash);
+        return levels < 0 ? IMPOSSIBLE : levels << LEVELS_SHIFT | (delay ? DELAY : 0) | tallied;
+    }
+
+    /** A bit for each key index that has a tally's row because the event used capacity. Pacing alone adds no rows. */
+    public int talliesByCapacity(int samples) {
+        return samples & ((1 << tallyRules.length) - 1);
+    }
+
+    public static boolean samplesDelay(int samples) {
+        return (samples & DELAY) != 0;
+    }
+
+    /** A bit for each level that the event reached. */
+    public int levelsReached(int samples, long mainCapState) {
+        int all = (1 << rules[0].activityLevels(mainCapState)) - 1;
+        return all & ~(all >>> (samples >>> LEVELS_SHIFT));
+    }
+
+    public boolean hasTallies(int keyIndex) {
+        return keyIndex < tallyRules.length;
+    }
+
+    /** Whether a row of this tier must show in the samples. The points spent bound the other tiers. */
+    public boolean usesCapacity(int keyIndex, int tier) {
+        return tallyRules[keyIndex].usesUpCapacity(tier);
+    }
+
+    /** Whether the event that led to this cap state may add 1 to this tier. */
+    public boolean mayTally(int keyIndex, int tier, boolean counted, long capState, long id, long listenerHash) {
+        TallyRule rule = tallyRules[keyIndex];
+        int talliedBefore = CapRule.tallied(capState) - (rule.usesUpCapacity(tier) ? 1 : 0);
+        if (talliedBefore < 0) {
+            return false;
+        }
+        if (!counted) {
+            return tier == rule.tierOfCapped(talliedBefore, id);
+        }
+        return tier == rule.tierOfCounted(talliedBefore, id, CapRule.spent(capState), listenerHash);
+    }
+}
