@@ -1,12 +1,12 @@
 package hushcount.server.ledger.protocol;
 
-import java.util.Map;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
 import hushcount.wire.SipLanes;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**

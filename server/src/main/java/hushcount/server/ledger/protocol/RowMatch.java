@@ -64,7 +64,8 @@ final class RowMatch {
         groupFields = parameters.estimation().by().size();
         hasGroups = new boolean[parameters.keys().size()];
         for (int keyIndex = 0; keyIndex < hasGroups.length; keyIndex++) {
-            hasGroups[keyIndex] = parameters.estimation().groups(parameters.keys().get(keyIndex));
+            hasGroups[keyIndex] =
+                    parameters.estimation().groups(parameters.keys().get(keyIndex));
         }
     }
 
@@ -76,7 +77,7 @@ final class RowMatch {
         } else if (keyIndex < Parameters.MAX_KEYS) {
             matches = takeOwed(keyIndex)
                     && layout.isOfKey(effects, effect, keyIndex, fields.hash(rows, start, hash))
- && layout.isChargedAt(effects, effect, keyIndex, minuteOfDay, STEP_OF_PRICE_ONE);
+                    && layout.isChargedAt(effects, effect, keyIndex, minuteOfDay, STEP_OF_PRICE_ONE);
         } else {
             totalStart = start;
             totalEnd = end;

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.SampleAudit;
 import hushcount.server.store.HugePages;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -182,7 +182,8 @@ public final class Slot implements AutoCloseable {
                 .repack(keepsFilter ? region().filterLines : filterLines);
         if (hasWrongSamples) {
             packed.close();
-            throw new AuditException("the ledger's log has an event that does not follow from its listener's last cap state");
+            throw new AuditException(
+                    "the ledger's log has an event that does not follow from its listener's last cap state");
         }
         Slot slot = new Slot(calibration, precisions, part, newIdCapacity, packed);
         slot.onlyIds = onlyIds;

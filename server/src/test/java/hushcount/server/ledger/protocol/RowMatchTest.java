@@ -1,8 +1,5 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.slot.EffectLayout;
-import hushcount.server.ledger.slot.Effects;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -12,11 +9,13 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
-import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.SettingsToml;
 import hushcount.wire.ByteReader;
@@ -67,7 +66,8 @@ class RowMatchTest implements Request.Reply {
         try (var leader =
                 new SimulatedCopy(directory, Fixtures.origin(NOON, 0), (_, _, entry) -> proposed.add(entry), random)) {
             var rules = List.of(new DayRules(DAY, CALIBRATION, 60 * Minutes.MILLIS, 0));
-            leader.judging.submit(new Request(rules, NOW, 0, 1, List.of(Fixtures.batch(Fixtures.FIELDS, events)), this));
+            leader.judging.submit(
+                    new Request(rules, NOW, 0, 1, List.of(Fixtures.batch(Fixtures.FIELDS, events)), this));
             while (!proposed.isEmpty()) {
                 byte[] entry = proposed.remove();
                 assertThat(leader.apply(entry)).isPresent();

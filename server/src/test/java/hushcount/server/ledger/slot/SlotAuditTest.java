@@ -1,12 +1,12 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Parameters;
 import static hushcount.server.ledger.slot.SlotModelTest.day;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RollupCaps;
 import hushcount.wire.LittleEndian;
