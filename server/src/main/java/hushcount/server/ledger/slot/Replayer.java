@@ -94,7 +94,8 @@ final class Replayer {
                 plays[keyIndex] = effects.play(effect, keyIndex);
                 capStates[keyIndex] = effects.capState(effect, keyIndex);
             }
-            slot.apply(found, hash, tag, plays, capStates);
+            int samples = slot.apply(found, hash, tag, plays, capStates);
+            slot.hasWrongSamples |= samples != effects.samples(effect);
         }
     }
 }
