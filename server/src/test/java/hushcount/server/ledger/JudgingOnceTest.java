@@ -192,6 +192,10 @@ class JudgingOnceTest {
                 ledgers.current().topology().ledgers().getFirst().placement().members();
         until(() ->
                 members.stream().noneMatch(id -> dayFilesInSnapshot(ledgers, id).isEmpty()));
+        // The log is cut a moment later. Until then a new member could catch up from it, without any files.
+        until(() -> members.stream()
+                .flatMap(id -> files(ledgers.directoryOf(id).resolve("raft")).stream())
+                .noneMatch(file -> file.getFileName().toString().matches("log_(0-.*|inprogress_0)")));
     }
 
     private static void assertBothPlaysAreKnown(BareLedgers ledgers, int shard, Predicate<Event> own) {
