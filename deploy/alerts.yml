@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: The day's budget cannot be guaranteed, so releases and ingest have stopped.
           remedy: Run 'hushcount status', which names the reason and the remedy.
+      - alert: LedgerAuditFailed
+        expr: max(hushcount_ledger_audit_failed) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A ledger may have counted a listener beyond the caps, also in releases that are published already.
+          remedy: Run 'hushcount status', keep the named nodes' logs, and tell your privacy officer.
       - alert: NodeDown
         expr: up{job="hushcount"} == 0
         for: 2m

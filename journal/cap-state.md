@@ -64,8 +64,7 @@ Only the leader judges, so each copy charges every counted play again when it re
 list, and takes the plays in the log's order. It fails if a play breaks `points`, `per_key` or `per_hour` by that account, or if the leader's cap state shows fewer points.
 It sees fingerprints as long and minutes as early as the judge did, or more so. It therefore never charges more than a correct leader, and by the proof above never less than the norm.
 
-It does not check pacing, the points kept for preferred keys, or the tallies' tiers. The first two only refuse more. The last bounds the tallies' norm, and is only as right as the leader.
-It takes each logged price on trust, so the check of rows against effects must compare prices with the plan once there are any.
+It does not check pacing or the points kept for preferred keys, which only refuse more. The tallies and the logged prices are [checked with the rows](ledger-audit.md).
 
 ## How each mechanism fits
 

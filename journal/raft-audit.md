@@ -27,3 +27,6 @@ takes the leader away.
 commit. Replication now stops when the joint entry is written.
 
 The audit found no other breach.
+
+**Power loss.** The simulation cuts the power under its own model of Raft's files, and `DiskFaultsTest` under a stand-in for them. `SnapshotPowerLossTest` does so within every sync of the real replica's log, label and manifest,
+with a ledger's linked files in the snapshot. It found nothing.

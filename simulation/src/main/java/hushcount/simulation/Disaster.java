@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.admin.Status;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -86,7 +87,24 @@ public enum Disaster {
             abandon(stage, stage.publications().nextMinute());
             giveUpLostDays(stage.cluster());
         }
+    },
+    /** A ledger's leader logs an entry's rows twice. */
+    ROWS_WITHOUT_EFFECTS {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            plant(stage, new FaultyLeader(false));
+        }
+    },
+    /** It logs the effects twice too, so that the rows match them. */
+    EVENTS_CHARGED_ONCE_AND_COUNTED_TWICE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            plant(stage, new FaultyLeader(true));
+        }
     };
+
+    /** Those that need no planted bug, from which seeds draw. */
+    static final List<Disaster> OF_MACHINES = List.of(TWO_COPIES_LOST, ROLLBACK, ALL_DISKS_LOST, CONTROLLER_LOST);
 
     private static final String CONTROLLER_FILES = "raft/0/";
 
@@ -121,6 +139,33 @@ public enum Disaster {
         return shard.placement().members().stream()
                 .flatMap(node ->
                         cluster.named(node).ask(api -> api.services().ledger.replicaStatus(shard.id())).stream());
+    }
+
+    /** The clock stands still until the fault is found, and its minute must then stay unpublished. */
+    private static void plant(Stage stage, FaultyLeader bug) throws InterruptedException {
+        Cluster cluster = stage.cluster();
+        stage.time().hold(true);
+        int spoiled = Minutes.of(stage.time().mostMillis()) + 1;
+        stage.time().reach(Minutes.startMillis(spoiled));
+        stage.awaitPublished(spoiled - 1);
+        stage.world().ledgerProposals = bug;
+        awaitHalt(stage);
+        stage.interrupt(stage.all(), SimulatedNode::losePower);
+        awaitHalt(stage);
+        Status status = cluster.insist("the finding", () -> cluster.status()
+                .filter(told -> told.problems().stream().anyMatch(problem -> problem.contains("has failed its audit on")))
+                .orElseThrow(() -> new Refusal(503, "no node reports it")));
+        Status.Withheld withheld = status.withheld();
+        stage.world()
+                .check(
+                        withheld != null
+                                && withheld.minute().toEpochMilli() == Minutes.startMillis(spoiled)
+                                && withheld.reason().contains("failed its audit")
+                                && withheld.shards().size() == 1
+                                && withheld.remedy().contains("abandon-day"),
+                        Promise.P5_BUDGET,
+                        () -> "the failed audit is not what withholds the release: " + status);
+        abandon(stage, spoiled);
     }
 
     private static void giveUpLostDays(Cluster cluster) throws InterruptedException {

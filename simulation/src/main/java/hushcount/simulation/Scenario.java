@@ -121,7 +121,7 @@ public record Scenario(
                 testClock ? 80 : 30,
                 Duration.ofSeconds(testClock ? 20 : 70),
                 faults,
-                testClock && random.nextBoolean() ? World.pick(random, List.of(Disaster.values())) : null,
+                testClock && random.nextBoolean() ? World.pick(random, Disaster.OF_MACHINES) : null,
                 null);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import java.util.function.UnaryOperator;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Network;
@@ -31,6 +32,9 @@ final class World {
 
     /** Runs the operator, the analysts and the faults, and has none itself. */
     final SimulatedProcess outside;
+
+    /** What becomes of each entry that a ledger's leader proposes. A planted bug replaces it. */
+    UnaryOperator<byte[]> ledgerProposals = UnaryOperator.identity();
 
     final Map<Promise, String> violations = new EnumMap<>(Promise.class);
     private final Consumer<String> journal;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incompatibleCallers the nodes and producers that it has lately refused for their release
  * @param diskFailed it has completed no write for a minute
+ * @param failedAudit the last that it knows of, even if that day was abandoned long ago
  * @param sharedFiles the ids of those that its view names, and of which it has a sound copy
  * @param roomBytes how much further copies may take, as far as both its memory and its disk allow
  */
@@ -26,7 +27,8 @@ public record NodeReport(
         List<String> sharedFiles,
         ControllerCopy controller,
         List<LedgerCopy> ledgers,
-        List<CounterCopy> counters) {
+        List<CounterCopy> counters,
+        @Nullable FailedAudit failedAudit) {
     /**
      * The copy of the controller.
      *
@@ -122,6 +124,11 @@ public record NodeReport(
         }
     }
 
+    /** @param origin the first minute of the ledgers' present history */
+    public Optional<FailedAudit> failedAuditIn(int origin) {
+        return Optional.ofNullable(failedAudit).filter(failure -> failure.origin() == origin);
+    }
+
     public NodeReport withoutCounters() {
         return new NodeReport(
                 node,
@@ -135,6 +142,7 @@ public record NodeReport(
                 sharedFiles,
                 controller,
                 ledgers,
-                List.of());
+                List.of(),
+                failedAudit);
     }
 }

@@ -113,6 +113,7 @@ final class ControllerLeader {
                     heartbeat.seenVersion())) {
                 planning.noteNewReport();
             }
+            log.commit(Calendar.noticeFailedAudit(state(), report));
         }
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));

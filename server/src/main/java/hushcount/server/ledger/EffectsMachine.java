@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.protocol.MismatchException;
+import hushcount.server.admin.FailedAudit;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
@@ -62,6 +64,8 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
 
+        void auditFailed(FailedAudit failure);
+
         /** Takes over a directory with the first snapshot of a new shard, durably. */
         void childBorn(int child, Path snapshot) throws IOException;
     }
@@ -83,7 +87,7 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     }
 
     /** All that a load makes, and the next one replaces. */
-    private record Loaded(Committed committed, ShardFiles files, ShardJudge judge) {}
+    private record Loaded(Committed committed, ShardFiles files, ShardJudge judge, AuditRounds rounds) {}
 
     final Setting setting;
 
@@ -170,10 +174,6 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         return state == null ? 0 : state.judge.slotBytes();
     }
 
-    int firstKeptDay() {
-        return firstKeptDay.get();
-    }
-
     boolean hasAllowance() {
         return slotAllowance > 0;
     }
@@ -204,6 +204,13 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         }
     }
 
+    /** The first day that may not be erased yet, since it is kept or awaits its last audit. Only the files' upkeep may ask. */
+    int firstDayToSpare() {
+        Loaded state = loaded;
+        int kept = firstKeptDay.get();
+        return state == null || failedAudit != null ? kept : Math.min(kept, state.rounds.firstUnauditedDay());
+    }
+
     /** Takes one step of the files' upkeep, on the one thread that does so, and returns whether there may be more. */
     boolean tendFiles() throws IOException {
         Loaded state = loaded;
@@ -211,17 +218,19 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
             return false;
         }
         try {
-            int kept = firstKeptDay.get();
+            int kept = firstDayToSpare();
             boolean erases = state.files.days().stream().anyMatch(day -> day < kept);
             state.files.eraseBefore(kept);
             if (erases) {
                 surroundings.listenersDropped(shard);
-            } else if (!state.files.work()) {
+            } else if (failedAudit != null) {
                 return false;
+            } else if (kept < firstKeptDay.get() || !state.files.work()) {
+                Standing now = standing;
+                return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
         } catch (AuditException e) {
-            failedAudit = e;
-            return false;
+            failAudit(e);
         } catch (DamagedFileException e) {
             fail(state.files, e);
             return false;
@@ -253,6 +262,10 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
             }
             keepFrom(state.committed.standing().firstKeptDay());
             return APPLIED;
+        } catch (MismatchException e) {
+            AuditException mismatch = new AuditException(String.valueOf(e.getMessage()));
+            failAudit(mismatch);
+            throw mismatch;
         } catch (IOException | RuntimeException | Error e) {
             failure = new IOException("ledger " + shard + " could not apply an entry", e);
             throw e;
@@ -442,7 +455,7 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
                 setting.threads,
                 setting.limits.judging(),
                 committed.commit(files.reading()));
-        loaded = new Loaded(committed, files, judge);
+        loaded = new Loaded(committed, files, judge, new AuditRounds(files));
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
         surroundings.filesGrew();
@@ -458,7 +471,10 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         if (outcome.child() != null) {
             splitOff(state, outcome.child());
         }
-        outcome.effects().forEach(part -> state.files.append(part.day(), part.calibration(), part.effects()));
+        for (Committed.DayEffects part : outcome.effects()) {
+            state.files.append(part.day(), part.calibration(), part.effects());
+            state.rounds.noteEffects(part.day());
+        }
         if (state.files.pendingBytes() >= setting.limits.files().runBytes()) {
             surroundings.filesGrew();
         }
@@ -493,12 +509,18 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     private void tellOfFiles(Loaded state) {
         lock.lock();
         try {
-            if (state.equals(loaded) && failure == null) {
+            if (state.equals(loaded) && failure == null && failedAudit == null) {
                 state.judge.filesChanged(state.committed.commit(state.files.reading()));
             }
         } finally {
             lock.unlock();
         }
+    }
+
+    private void failAudit(AuditException finding) {
+        failedAudit = finding;
+        surroundings.auditFailed(
+                new FailedAudit(setting.origin.firstMinute(), shard, String.valueOf(finding.getMessage())));
     }
 
     private void fail(ShardFiles files, IOException cause) {

@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import org.jspecify.annotations.Nullable;
+import hushcount.server.admin.FailedAudit;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -50,6 +52,7 @@ public final class LedgerService implements AutoCloseable {
     private final Lease lease;
     private final Horizon horizon;
     private final Capacity capacity;
+    private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
     private final LoadGuard loads;
@@ -86,6 +89,7 @@ public final class LedgerService implements AutoCloseable {
 
         this.env = env;
         this.cluster = cluster;
+        auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
         horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
@@ -133,6 +137,10 @@ public final class LedgerService implements AutoCloseable {
     /** Answers an untrusted {@link Ingest} request without blocking. Fails if any of it is malformed. */
     public CompletableFuture<byte[]> ingest(byte[] request) {
         return intake.answer(request);
+    }
+
+    public @Nullable FailedAudit failedAudit() {
+        return auditAlarm.raised();
     }
 
     public DeltaFeed feed() {
@@ -230,6 +238,7 @@ public final class LedgerService implements AutoCloseable {
                 .filter(copy -> copy.inMemory().isPresent())
                 .toList());
         divideMemory();
+        auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
         if (view == null) {
@@ -343,6 +352,13 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void filesGrew() {
             once.ifPresent(JudgingOnce::filesGrew);
+        }
+
+        @Override
+        public void auditFailed(FailedAudit failure) {
+            auditAlarm.raise(failure);
+            cluster.reportSoon();
+            auditAlarm.save();
         }
 
         @Override

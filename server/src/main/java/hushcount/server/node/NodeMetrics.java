@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.server.view.Progress;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Token;
@@ -60,8 +61,12 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 view -> Minutes.startMillis(view.progress().nextMinute() + 1) / 1000.0);
         ofView(
                 "halted",
-                "1 if a rollback has stopped ingest and releases",
+                "1 if ingest and releases have stopped, since the budget cannot be guaranteed",
                 view -> view.progress().halted() ? 1 : 0);
+        ofView(
+                "ledger_audit_failed",
+                "1 if that is because a ledger's copy has found a fault in its leader's work",
+                view -> view.progress().holds(Progress.Hold.FAILED_AUDIT) ? 1 : 0);
         gauge("disk_free_bytes", "Free space for the data directory", disk::freeBytes);
         gauge("disk_nearly_full", "1 if the node refuses events for lack of space", () -> disk.hasRoom() ? 0 : 1);
         gauge(

@@ -186,7 +186,8 @@ public final class Services implements AutoCloseable {
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),
                 ledger.report(),
-                counter.report());
+                counter.report(),
+                ledger.failedAudit());
     }
 
     /** Spares the groups an election, and this node a wait for a dead peer when it returns. */

@@ -44,7 +44,9 @@ public record Progress(
         /** The cluster was created from copied or used folders, so an earlier one may have run from them. No day is planned meanwhile. */
         UNBEGUN,
         /** It has not been restored either, so its tokens may be revoked ones. */
-        UNCLAIMED
+        UNCLAIMED,
+        /** A ledger's copy has found that its leader counted more than the caps allow. */
+        FAILED_AUDIT
     }
 
     public Progress {

@@ -209,7 +209,7 @@ public final class PaperCluster {
                                         .filter(shard ->
                                                 topology.counters().get(shard).heldBy(node))
                                         .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
-                                        .toList()),
+                                        .toList(), null),
                         state.version());
             }
         }

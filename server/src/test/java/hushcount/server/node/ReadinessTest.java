@@ -122,7 +122,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 List.of(),
                 NodeReport.ControllerCopy.WORKING,
                 List.of(),
-                List.of(copy));
+                List.of(copy), null);
     }
 
     @Override

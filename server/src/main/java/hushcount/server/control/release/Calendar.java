@@ -1,5 +1,6 @@
 package hushcount.server.control.release;
 
+import hushcount.server.admin.NodeReport;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.server.control.placement.CounterPlanner;
@@ -193,6 +194,13 @@ public final class Calendar {
                 days.catalogue());
         return Optional.of(new ControllerState(
                 new View(version, topology, schedule, progress), state.policy(), state.audit(), state.savepoints()));
+    }
+
+    /** Halts the cluster if a node has found a fault in the present ledgers. Their rows are in the counts, so only a new day ends this. */
+    public static Optional<ControllerState> noticeFailedAudit(ControllerState state, NodeReport report) {
+        return report.failedAuditIn(state.topology().origin().firstMinute())
+                .filter(_ -> !state.progress().holds(Progress.Hold.FAILED_AUDIT))
+                .map(_ -> state.with(state.progress().with(Progress.Hold.FAILED_AUDIT)));
     }
 
     /** Adopts an operator's roster for a lost controller. The lost members may have published more, so the day halts. */

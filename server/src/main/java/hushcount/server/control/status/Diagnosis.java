@@ -1,5 +1,6 @@
 package hushcount.server.control.status;
 
+import hushcount.server.admin.FailedAudit;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -54,6 +55,16 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "The nodes began from copies of the folders that `init` wrote, or from old ones, so an earlier cluster may have run from them.",
                     List.of(),
                     "If none ever did, run `hushcount admin begin --first-start`. If one still runs, start or reconnect its other nodes. If it is lost, run `hushcount admin restore`, or else `hushcount admin abandon-day --no-backup`.");
+        }
+        if (progress.holds(Progress.Hold.FAILED_AUDIT) && !progress.rolledBack()) {
+            return withheld(
+                    "A ledger has failed its audit: its leader may have counted more of some listener's events than the caps allow, which the noise does not cover.",
+                    failedAudits().values().stream()
+                            .map(failure -> "ledger " + failure.shard())
+                            .distinct()
+                            .toList(),
+                    "Keep the logs of that shard's nodes, and test their memory: this is a bug or a faulty machine. Then run "
+                            + ABANDON + ". " + resumption());
         }
         if (progress.copied() && !progress.rolledBack()) {
             return withheld(
@@ -149,6 +160,23 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                         + ABANDON + ".");
     }
 
+    /** By the node that has found it. */
+    private Map<String, FailedAudit> failedAudits() {
+        Map<String, FailedAudit> found = new TreeMap<>();
+        int origin = state.topology().origin().firstMinute();
+        state.topology().roster().nodes().forEach(node -> nodeReports
+                .report(node.id())
+                .flatMap(report -> report.failedAuditIn(origin))
+                .ifPresent(failure -> found.put(node.id(), failure)));
+        return found;
+    }
+
+    private Stream<String> auditFindings() {
+        return failedAudits().entrySet().stream()
+                .map(found -> "ledger " + found.getValue().shard() + " has failed its audit on " + found.getKey() + ": "
+                        + found.getValue().finding());
+    }
+
     private String resumption() {
         return "Counting resumes at the next midnight UTC, and not before "
                 + Minutes.format(Minutes.firstOf(Calendar.lastDayToAbandon(state, 0) + 1)) + ".";
@@ -204,6 +232,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         LoadReserves reserves = new LoadReserves(state.topology().ledgers(), nodeReports);
         return Stream.of(
                         incompatibleCallers(),
+                        auditFindings(),
                         revokedMembers(),
                         maintenance(),
                         unfinishedUpgrade(),
