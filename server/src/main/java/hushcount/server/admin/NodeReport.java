@@ -124,7 +124,7 @@ public record NodeReport(
         }
     }
 
-    /** @param origin the first minute of the ledgers' present history */
+    /** Its failed audit, if that is of the ledgers' history which began with this minute. */
     public Optional<FailedAudit> failedAuditIn(int origin) {
         return Optional.ofNullable(failedAudit).filter(failure -> failure.origin() == origin);
     }

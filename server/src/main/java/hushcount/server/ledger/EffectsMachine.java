@@ -1,14 +1,14 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.protocol.MismatchException;
-import hushcount.server.admin.FailedAudit;
 import hushcount.env.Environment;
+import hushcount.server.admin.FailedAudit;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.protocol.MismatchException;
 import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ErasableEntries;

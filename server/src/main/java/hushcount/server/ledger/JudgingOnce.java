@@ -118,7 +118,10 @@ final class JudgingOnce implements AutoCloseable {
                 .flatMap(copy -> copy.machine instanceof EffectsMachine machine ? Stream.of(machine) : Stream.empty())
                 .toList();
         machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
-        int day = machines.stream().mapToInt(EffectsMachine::firstDayToSpare).min().orElse(firstDayWithoutCopies);
+        int day = machines.stream()
+                .mapToInt(EffectsMachine::firstDayToSpare)
+                .min()
+                .orElse(firstDayWithoutCopies);
         if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
             raft.destroyKeysBefore(day);
             DayKeys.destroyBefore(LedgerReplicas.scratchIn(directory), day);

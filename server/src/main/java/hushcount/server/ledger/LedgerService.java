@@ -1,9 +1,8 @@
 package hushcount.server.ledger;
 
-import org.jspecify.annotations.Nullable;
-import hushcount.server.admin.FailedAudit;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's ledgers: joins their parts, and has the thread that keeps the right copies and may wait for the disk. {@link

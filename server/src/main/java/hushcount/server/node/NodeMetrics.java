@@ -1,6 +1,5 @@
 package hushcount.server.node;
 
-import hushcount.server.view.Progress;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Token;
@@ -8,6 +7,7 @@ import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.tls.TlsFiles;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Progress;
 import hushcount.server.view.View;
 import hushcount.wire.Program;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;

@@ -209,7 +209,8 @@ public final class PaperCluster {
                                         .filter(shard ->
                                                 topology.counters().get(shard).heldBy(node))
                                         .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
-                                        .toList(), null),
+                                        .toList(),
+                                null),
                         state.version());
             }
         }

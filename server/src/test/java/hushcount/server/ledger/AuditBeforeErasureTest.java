@@ -48,7 +48,8 @@ class AuditBeforeErasureTest {
             long now = Minutes.startMillis(NOON);
             var rules = List.of(Fixtures.rules(DAY, new Caps(100, 1, 0)));
             machine.logOn(replicaThatLogs(timesLogged, machine))
-                    .add(new Entry(rules, now, 0, List.of(Fixtures.batch(new Event(1, 1, now, "x"))), OptionalLong.of(1)))
+                    .add(new Entry(
+                            rules, now, 0, List.of(Fixtures.batch(new Event(1, 1, now, "x"))), OptionalLong.of(1)))
                     .join();
 
             machine.keepFrom(DAY + 1);

@@ -122,7 +122,8 @@ class ReadinessTest extends StagedViews implements Clock {
                 List.of(),
                 NodeReport.ControllerCopy.WORKING,
                 List.of(),
-                List.of(copy), null);
+                List.of(copy),
+                null);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package hushcount.server.control.release;
 
-import hushcount.server.admin.NodeReport;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
+import hushcount.server.admin.NodeReport;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.placement.Placements;
 import hushcount.server.control.reports.NodeReports;

@@ -1,7 +1,7 @@
 package hushcount.server.control.status;
 
-import hushcount.server.admin.FailedAudit;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -164,10 +164,13 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private Map<String, FailedAudit> failedAudits() {
         Map<String, FailedAudit> found = new TreeMap<>();
         int origin = state.topology().origin().firstMinute();
-        state.topology().roster().nodes().forEach(node -> nodeReports
-                .report(node.id())
-                .flatMap(report -> report.failedAuditIn(origin))
-                .ifPresent(failure -> found.put(node.id(), failure)));
+        state.topology()
+                .roster()
+                .nodes()
+                .forEach(node -> nodeReports
+                        .report(node.id())
+                        .flatMap(report -> report.failedAuditIn(origin))
+                        .ifPresent(failure -> found.put(node.id(), failure)));
         return found;
     }
 
