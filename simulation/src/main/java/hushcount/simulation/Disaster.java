@@ -1,9 +1,9 @@
 package hushcount.simulation;
 
-import hushcount.server.admin.Status;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Status;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.LedgerShard;
@@ -152,9 +152,12 @@ public enum Disaster {
         awaitHalt(stage);
         stage.interrupt(stage.all(), SimulatedNode::losePower);
         awaitHalt(stage);
-        Status status = cluster.insist("the finding", () -> cluster.status()
-                .filter(told -> told.problems().stream().anyMatch(problem -> problem.contains("has failed its audit on")))
-                .orElseThrow(() -> new Refusal(503, "no node reports it")));
+        Status status = cluster.insist(
+                "the finding",
+                () -> cluster.status()
+                        .filter(told -> told.problems().stream()
+                                .anyMatch(problem -> problem.contains("has failed its audit on")))
+                        .orElseThrow(() -> new Refusal(503, "no node reports it")));
         Status.Withheld withheld = status.withheld();
         stage.world()
                 .check(

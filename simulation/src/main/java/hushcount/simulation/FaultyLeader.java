@@ -1,13 +1,13 @@
 package hushcount.simulation;
 
-import java.lang.reflect.Proxy;
-import java.lang.reflect.Method;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.InvocationHandler;
-import hushcount.server.raft.Replica;
-import hushcount.server.raft.RaftHost;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

@@ -257,7 +257,8 @@ final class SimulatedNode {
                     Backup.AUTHORITY.getPublic(),
                     misled ? new WrongSecret(peers, config.genesis().settings().cellSize() != null) : peers,
                     (members, others, _) -> peers.know(members, others),
-                    (path, copier) -> FaultyLeader.plantedIn(new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()), world),
+                    (path, copier) -> FaultyLeader.plantedIn(
+                            new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()), world),
                     HeapLender.UNLIMITED,
                     world.judgeOnce,
                     new PrometheusRegistry());

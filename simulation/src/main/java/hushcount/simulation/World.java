@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import java.util.function.UnaryOperator;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Network;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** What the parts of one run share. */

@@ -91,7 +91,8 @@ final class StandInNode implements AutoCloseable {
                     List.of(),
                     NodeReport.ControllerCopy.WORKING,
                     List.of(),
-                    List.of(), null);
+                    List.of(),
+                    null);
         }
         Topology topology = view.topology();
         int over = Minutes.of(System.currentTimeMillis()) - 1;
@@ -113,7 +114,8 @@ final class StandInNode implements AutoCloseable {
                 IntStream.range(0, topology.counters().size())
                         .filter(shard -> topology.counters().get(shard).heldBy(self))
                         .mapToObj(shard -> counter(view, shard, over))
-                        .toList(), null);
+                        .toList(),
+                null);
     }
 
     private LedgerCopy ledger(LedgerShard shard, int next, int over) {
