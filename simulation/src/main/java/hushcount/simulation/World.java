@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** What the parts of one run share. */
@@ -31,6 +32,9 @@ final class World {
 
     /** Runs the operator, the analysts and the faults, and has none itself. */
     final SimulatedProcess outside;
+
+    /** What becomes of each entry that a ledger's leader proposes. A planted bug replaces it. */
+    UnaryOperator<byte[]> ledgerProposals = UnaryOperator.identity();
 
     final Map<Promise, String> violations = new EnumMap<>(Promise.class);
     private final Consumer<String> journal;
