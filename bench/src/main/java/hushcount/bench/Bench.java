@@ -1,7 +1,5 @@
 package hushcount.bench;
 
-import hushcount.bench.ledger.OpeningBenchmark;
-import hushcount.bench.ledger.JudgingOnceBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
@@ -13,6 +11,8 @@ import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
+import hushcount.bench.ledger.JudgingOnceBenchmark;
+import hushcount.bench.ledger.OpeningBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;

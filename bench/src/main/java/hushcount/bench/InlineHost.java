@@ -1,7 +1,5 @@
 package hushcount.bench;
 
-import java.util.function.BiConsumer;
-import java.util.Map;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.wire.EventColumns;
@@ -10,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Lets a ledger's copy run on the caller's thread alone, without a node. It erases no day, and its random numbers are all 0. */

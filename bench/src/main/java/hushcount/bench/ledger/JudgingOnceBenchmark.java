@@ -1,37 +1,37 @@
 package hushcount.bench.ledger;
 
-import java.util.SplittableRandom;
-import hushcount.wire.HashRange;
-import hushcount.privacy.KeySpec;
-import hushcount.wire.Verdict;
-import java.util.concurrent.Callable;
-import java.util.List;
-import hushcount.formats.Minutes;
-import hushcount.privacy.Caps;
-import hushcount.privacy.Tree;
-import hushcount.server.ledger.files.Traffic;
-import hushcount.wire.EventBatch;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import hushcount.bench.Figures;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.time.Duration;
-import hushcount.server.store.Directories;
-import hushcount.privacy.Calibration;
-import hushcount.server.ledger.protocol.Request;
-import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.state.DayRules;
-import hushcount.wire.Verdicts;
+import hushcount.formats.Minutes;
 import hushcount.generator.Shape;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.SelfSetting;
+import hushcount.privacy.Tree;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.files.Traffic;
+import hushcount.server.ledger.protocol.Request;
+import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.Settings;
+import hushcount.server.store.Directories;
 import hushcount.server.view.Origin;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,7 +39,9 @@ import picocli.CommandLine.Option;
  * One shard's whole day, with its copies taking turns entry by entry on one thread. Times are processor time for each offered
  * event, and include the kernel's. Raft, TLS and the outbox are left out.
  */
-@Command(name = "judging-once", description = "A day's processor time, memory and disk over a ledger shard's three copies.")
+@Command(
+        name = "judging-once",
+        description = "A day's processor time, memory and disk over a ledger shard's three copies.")
 public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
     static final int DAY = 20_517;
 
@@ -73,7 +75,9 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
     @Option(names = "--kind", description = "The listeners: ${COMPLETION-CANDIDATES}.")
     private Kind kind = Kind.TIDEWELL;
 
-    @Option(names = "--rollups", description = "Add rollups by track, by track and type, and by track, region and type.")
+    @Option(
+            names = "--rollups",
+            description = "Add rollups by track, by track and type, and by track, region and type.")
     private boolean rollups;
 
     @Option(names = "--events", description = "Events in the day, roughly.")
@@ -98,9 +102,9 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
     @Override
     public Integer call() throws IOException {
         var day = new GeneratedDay(kind.shape, events, kind == Kind.SINGLE ? 1 : Integer.MAX_VALUE);
-        Calibration calibration = Calibration.of(
-                Parameters.of(2, 1e-9, Lookups.ANY, kind.caps, List.of("track", "region"), rollups ? ROLLUPS : List.of())
-                        .withEstimation(Parameters.DEFAULT.estimation()));
+        Calibration calibration = Calibration.of(Parameters.of(
+                        2, 1e-9, Lookups.ANY, kind.caps, List.of("track", "region"), rollups ? ROLLUPS : List.of())
+                .withEstimation(Parameters.DEFAULT.estimation()));
         Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
         Origin origin = new Origin(Minutes.firstOf(DAY), 0, List.of(new Origin.Shard(1, HashRange.ALL)));
         Path folder = keep != null ? Files.createDirectory(keep) : Files.createTempDirectory("hushcount-bench-");
@@ -118,14 +122,16 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
 
     private void play(GeneratedDay day, Calibration calibration, ThreeCopies copies, Losses losses, Path leaderFolder)
             throws IOException {
-        List<DayRules> news = List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0));
+        List<DayRules> news =
+                List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0));
         List<String> fields = calibration.parameters().fields();
         SplittableRandom ids = new SplittableRandom(2);
         long loggedAtSnapshot = 0;
         for (int minute = 0; minute < Tree.MINUTES; minute++) {
             long[] generated = day.eventsOf(minute);
             for (int from = 0; from < generated.length; from += eventsAnEntry) {
-                long millis = Minutes.startMillis(Minutes.firstOf(DAY) + minute) + Minutes.MILLIS * from / generated.length;
+                long millis =
+                        Minutes.startMillis(Minutes.firstOf(DAY) + minute) + Minutes.MILLIS * from / generated.length;
                 EventBatch.Writer batch = new EventBatch.Writer(fields);
                 for (int event = from; event < Math.min(generated.length, from + eventsAnEntry); event++) {
                     long id = ids.nextLong();

@@ -1,10 +1,11 @@
 package hushcount.bench.ledger;
 
-import hushcount.server.ledger.slot.EffectLayout;
-import java.util.stream.IntStream;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.slot.EffectLayout;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /** Compares a sample of listeners' counted events with those that whole keys and minutes would count. */
 final class Losses {
     private final ExactLedger exact;

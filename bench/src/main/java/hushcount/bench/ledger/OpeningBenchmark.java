@@ -1,22 +1,22 @@
 package hushcount.bench.ledger;
 
-import hushcount.env.Environment;
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.Callable;
-import java.util.List;
-import java.util.concurrent.Executors;
-import hushcount.server.ledger.slot.Slot;
-import hushcount.server.ledger.files.ShardFiles;
-import java.util.concurrent.Future;
-import java.nio.file.Path;
-import hushcount.server.ledger.files.Reading;
-import hushcount.bench.Figures;
-import hushcount.server.ledger.files.SlotInfo;
-import java.util.ArrayList;
-import java.time.Duration;
 import static hushcount.bench.ledger.JudgingOnceBenchmark.DAY;
 
+import hushcount.bench.Figures;
+import hushcount.env.Environment;
 import hushcount.server.ledger.files.Limits;
+import hushcount.server.ledger.files.Reading;
+import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.ledger.files.SlotInfo;
+import hushcount.server.ledger.slot.Slot;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,7 +45,11 @@ public final class OpeningBenchmark implements Callable<Integer> {
         long readCount = 0;
         try (var threads = Executors.newFixedThreadPool(readers)) {
             while (memoryBytes < gigabytes * 1e9) {
-                try (var files = ShardFiles.restore(Environment.SYSTEM, folder.resolve("opened"), folder.resolve("leader/snapshot"), Limits.DEFAULT);
+                try (var files = ShardFiles.restore(
+                                Environment.SYSTEM,
+                                folder.resolve("opened"),
+                                folder.resolve("leader/snapshot"),
+                                Limits.DEFAULT);
                         Reading reading = files.reading()) {
                     List<Future<Slot>> opening = new ArrayList<>();
                     for (SlotInfo slot : reading.slots(DAY)) {
@@ -61,7 +65,8 @@ public final class OpeningBenchmark implements Callable<Integer> {
                 shardSeconds.add(Math.round((System.nanoTime() - start) / 1e7) / 100.0);
             }
         }
-        Duration processorTime = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+        Duration processorTime =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow();
         new Figures()
                 .put("slots", slots.size())
                 .put("memory_gigabytes", memoryBytes / 1e9)

@@ -1,11 +1,7 @@
 package hushcount.bench.ledger;
 
-import hushcount.bench.InlineHost;
-import java.util.function.Consumer;
-import java.util.Locale;
-import java.util.EnumMap;
 import hushcount.bench.Figures;
-import java.util.Map;
+import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
@@ -15,12 +11,10 @@ import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.protocol.Judging;
-import hushcount.server.ledger.protocol.Position;
 import hushcount.server.ledger.protocol.Request;
 import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
-import hushcount.wire.EventColumns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -29,9 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** A leader and two followers on the calling thread, without Raft or an outbox. Each one's work is timed apart. */
 final class ThreeCopies implements AutoCloseable {
@@ -129,11 +126,13 @@ final class ThreeCopies implements AutoCloseable {
 
         private void apply(byte[] bytes) {
             JudgedEntry entry = JudgedEntry.decode(bytes);
-            time(Phase.APPLY, () -> committed
-                    .apply(entry)
-                    .orElseThrow()
-                    .effects()
-                    .forEach(part -> files.append(part.day(), part.calibration(), part.effects())));
+            time(
+                    Phase.APPLY,
+                    () -> committed
+                            .apply(entry)
+                            .orElseThrow()
+                            .effects()
+                            .forEach(part -> files.append(part.day(), part.calibration(), part.effects())));
             time(Phase.REFRESH, () -> judging.applied(entry, committed.commit(files.reading())));
             time(Phase.UPKEEP, () -> {
                 while (files.work()) {

@@ -43,7 +43,11 @@ final class Checkpoint {
             List<SlotFiles> made = new ArrayList<>();
             for (HashRange part : partsOf(slot)) {
                 long freshIds = Ranges.share(fresh.size(), part, before.range());
- made.add(write(slot, part, fileIds(part, freshGroups, freshIds), Math.max(before.minute(), fresh.lastMinute())));
+                made.add(write(
+                        slot,
+                        part,
+                        fileIds(part, freshGroups, freshIds),
+                        Math.max(before.minute(), fresh.lastMinute())));
             }
             return made;
         }
@@ -115,8 +119,8 @@ final class Checkpoint {
     private long idCapacityFor(Slot slot, HashRange part, List<IdFile> idFiles, int minute) {
         long ids = idFiles.stream().mapToLong(file -> file.idsOf(part)).sum();
         long coming = view.layout().longestTail(part, Ranges.share(imageBytes(), part, before.range()), limits);
-long atMidnight = ids * Tree.MINUTES / (minute + 1);
-long needed = ids + coming;
+        long atMidnight = ids * Tree.MINUTES / (minute + 1);
+        long needed = ids + coming;
         boolean holdsOthers = !part.equals(before.range())
                 || (before.image() != null && !before.image().range().equals(part));
         if (!holdsOthers && slot.hasRoomForIds(coming)) {

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.files;
 
-import hushcount.privacy.Tree;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Tree;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * @param slots in the order of their ranges, which tile the shard's
  */
 record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<Run> runs, List<SlotFiles> slots) {
-    // The tails' bytes over the images'. Longer tails make for fewer checkpoints, but take memory, disk, and time to open.
+    // The tails' bytes over the images'. Longer tails make for fewer checkpoints, but take memory, disk, and time to
+    // open.
     private static final double TAIL_SHARE_UNDER_SMALL_CAPS = 1.5;
     private static final double LONGEST_TAIL_SHARE = 1;
     private static final double TAIL_SHARE_AT_MIDNIGHT = 0.2;

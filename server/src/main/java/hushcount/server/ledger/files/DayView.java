@@ -1,7 +1,7 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.files.PendingEffects.Piece;
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -19,7 +19,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
     List<SlotInfo> slots() {
         List<SlotInfo> slots = new ArrayList<>();
         for (SlotFiles slot : layout.slots()) {
-            long bytes = slot.imageBytes() + EffectLayout.of(layout.calibration()).bytesWhenReplayed(slot.tailBytes() + pendingBytesOf(slot));
+            long bytes = slot.imageBytes()
+                    + EffectLayout.of(layout.calibration()).bytesWhenReplayed(slot.tailBytes() + pendingBytesOf(slot));
             slots.add(new SlotInfo(slot.range(), slot.generation(), bytes));
         }
         return slots;

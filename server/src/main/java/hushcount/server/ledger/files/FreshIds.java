@@ -1,12 +1,13 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.Effects;
-import java.util.Comparator;
-import java.util.Arrays;
-import hushcount.server.ledger.slot.Slot;
-import java.util.stream.IntStream;
 import static hushcount.server.ledger.files.IdGroups.HEAD_BYTES;
 import static hushcount.server.ledger.files.IdGroups.ID_BYTES;
+
+import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 
 /** Collects the ids of a slot's tail while a checkpoint replays it, and groups them by listener with a counting sort. */
 final class FreshIds {
@@ -84,7 +85,9 @@ final class FreshIds {
         long firstHash = slot.range().first();
         int unusedBits = Long.numberOfLeadingZeros((slot.range().last() - firstHash) | 1);
         long[] keys = listeners
-                .mapToLong(listener -> ((((slot.listenerHash(listener) - firstHash) << unusedBits) >>> 1) & (-1L << Integer.SIZE)) | listener)
+                .mapToLong(listener ->
+                        ((((slot.listenerHash(listener) - firstHash) << unusedBits) >>> 1) & (-1L << Integer.SIZE))
+                                | listener)
                 .toArray();
         Arrays.sort(keys);
         int[] order = new int[keys.length];

@@ -101,7 +101,7 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
         if (image != null) {
             image.file().writeTo(out);
             Ranges.write(image.range(), out);
-out.writeVarint(image.minute());
+            out.writeVarint(image.minute());
         }
         out.writeVarint(slot.idFiles().size());
         slot.idFiles().forEach(ids -> ids.writeTo(out));
@@ -113,7 +113,8 @@ out.writeVarint(image.minute());
         return new SlotFiles(
                 Ranges.read(in),
                 in.readBoolean()
-                        ? new SlotFiles.Image(StoredFile.readFrom(in, StoredFile.Kind.IMAGE), Ranges.read(in), in.readVarint())
+                        ? new SlotFiles.Image(
+                                StoredFile.readFrom(in, StoredFile.Kind.IMAGE), Ranges.read(in), in.readVarint())
                         : null,
                 Stream.generate(() -> IdFile.readFrom(in))
                         .limit(in.readCount())

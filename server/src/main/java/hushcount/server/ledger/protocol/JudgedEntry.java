@@ -1,10 +1,10 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.wire.Varint;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Stamp;
+import hushcount.wire.Varint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +27,6 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
     /** Entries of versions 1, 2 and 4 hold events that are yet to be judged. */
     private static final int VERSION = 3;
 
-
     /** What the entry's events add to one day. */
     public record DayPart(int day, Rows rows, Effects effects) {
         /** A log gives zeros for effects whose key it has destroyed. No real effect is all zeros, since it has charged or tallied. */
@@ -42,7 +41,12 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
         }
 
         private int bytes() {
-            return Varint.size(day) + Varint.size(effects.count()) + Varint.size(effects.size()) + Varint.size(rows.length()) + rows.length() + effectBytes();
+            return Varint.size(day)
+                    + Varint.size(effects.count())
+                    + Varint.size(effects.size())
+                    + Varint.size(rows.length())
+                    + rows.length()
+                    + effectBytes();
         }
     }
 
@@ -54,7 +58,8 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
         stamps.forEach(stamp -> head.writeLong(stamp.producer()).writeLong(stamp.number()));
         head.writeVarint(days.size());
         // An array of the exact size spares a copy of the whole entry.
-        ByteWriter out = new ByteWriter(head.size() + days.stream().mapToInt(DayPart::bytes).sum());
+        ByteWriter out = new ByteWriter(
+                head.size() + days.stream().mapToInt(DayPart::bytes).sum());
         out.writeRaw(head.array(), 0, head.size());
         for (DayPart part : days) {
             out.writeVarint(part.day).writeVarint(part.effects.count()).writeVarint(part.effects.size());

@@ -49,7 +49,8 @@ final class IdFilter {
 
     static IdFilter sizedFor(Parameters day, long ids) {
         int bits = day.hasLargeCaps(0) ? BITS_UNDER_LARGE_CAPS : AMPLE_BITS;
-        return new IdFilter(ids, Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), 1, ids + ids / GRACE_DIVISOR);
+        return new IdFilter(
+                ids, Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), 1, ids + ids / GRACE_DIVISOR);
     }
 
     /** The same sizes, for another region into which the bits are copied. */

@@ -12,8 +12,8 @@ import hushcount.privacy.PlayHistory;
  */
 final class RecentPlays {
     static final int RECORD_BYTES = 12;
-/** With its share of an index that is not yet full. */
-static final int USUAL_BYTES = 2 * RECORD_BYTES;
+    /** With its share of an index that is not yet full. */
+    static final int USUAL_BYTES = 2 * RECORD_BYTES;
 
     private static final int LISTENER = 8;
     private static final int LEAST_ROOM = 32;

@@ -1,8 +1,8 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.wire.HashRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import hushcount.wire.HashRange;
 
 /** Applies effects to a slot in blocks, and fetches each block's cache lines together. It searches no list of plays. */
 final class Replayer {

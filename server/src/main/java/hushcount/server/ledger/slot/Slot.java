@@ -1,12 +1,12 @@
 package hushcount.server.ledger.slot;
 
-import java.util.Objects;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.SampleAudit;
 import hushcount.server.store.HugePages;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +50,7 @@ public final class Slot implements AutoCloseable {
             MemorySegment image = pages.memory().asSlice(0, imageBytes);
             from.fill(image);
             ImageHeader header = ImageHeader.readFrom(image, precisions.length);
-            Slot slot = new Slot(
-                    calibration, precisions, header.range(), header.regionIn(pages, imageBytes));
+            Slot slot = new Slot(calibration, precisions, header.range(), header.regionIn(pages, imageBytes));
             slot.onlyIds = header.onlyIds();
             return slot;
         } catch (IOException | RuntimeException e) {
@@ -189,7 +188,10 @@ public final class Slot implements AutoCloseable {
         }
         boolean keepsFilter = newIdCapacity == idCapacity();
         Region packed = new Repacker(calibration, precisions, region(), part)
-                .repack(keepsFilter ? region().filter.copy() : IdFilter.sizedFor(calibration.parameters(), newIdCapacity));
+                .repack(
+                        keepsFilter
+                                ? region().filter.copy()
+                                : IdFilter.sizedFor(calibration.parameters(), newIdCapacity));
         if (hasWrongSamples) {
             packed.close();
             throw new AuditException(

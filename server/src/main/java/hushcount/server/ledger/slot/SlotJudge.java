@@ -55,7 +55,9 @@ public final class SlotJudge {
         for (int event = 0; event < events.size(); event++) {
             Slot slot = slotOfEvent[event];
             if (slot != null) {
-slot.region().filter.list(IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]), lines);
+                slot.region()
+                        .filter
+                        .list(IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]), lines);
             }
         }
         lines.fetch();

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import java.util.Arrays;
 import static hushcount.server.ledger.slot.SlotModelTest.day;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -19,6 +18,7 @@ import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -141,13 +141,19 @@ class SlotTest {
         try (TestShard leader = new TestShard(SMALL);
                 TestShard follower = new TestShard(SMALL)) {
             for (int at = 0; at < ids.length; at += 100) {
-                leader.judge(Arrays.stream(ids, at, at + 100).mapToObj(id -> TestEvent.of(id >> 52, id, id, 0)).toList(), _ -> false, true);
+                leader.judge(
+                        Arrays.stream(ids, at, at + 100)
+                                .mapToObj(id -> TestEvent.of(id >> 52, id, id, 0))
+                                .toList(),
+                        _ -> false,
+                        true);
             }
             follower.replay(leader.effectsFrom(0));
             follower.repack(0, 1);
             follower.reopen(0);
             for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
-                assertThat(LongStream.of(ids).allMatch(id -> slot.mayHaveId(id >> 52, id))).isTrue();
+                assertThat(LongStream.of(ids).allMatch(id -> slot.mayHaveId(id >> 52, id)))
+                        .isTrue();
                 assertThat(falseHitsIn100000(slot)).isLessThan(500);
             }
         }
