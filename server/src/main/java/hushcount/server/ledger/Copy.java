@@ -216,7 +216,7 @@ final class Copy implements FeedServer.Source, Load {
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
-                ready,
+                ready && replica.hasCheckedFiles(),
                 decides,
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,

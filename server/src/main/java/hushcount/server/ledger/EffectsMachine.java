@@ -284,6 +284,11 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
     }
 
     @Override
+    public boolean isStateFile(Path file) {
+        return ShardFiles.isStoredFile(file);
+    }
+
+    @Override
     public Remainder snapshot(Path snapshot) throws IOException {
         lock.lock();
         try {

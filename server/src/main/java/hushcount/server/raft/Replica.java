@@ -76,6 +76,11 @@ public interface Replica {
 
     ReplicaStatus status();
 
+    /** False while it runs on files that it has not read through since its start. It then serves, but may be damaged. */
+    default boolean hasCheckedFiles() {
+        return true;
+    }
+
     /** Whether, as the leader, it is timing a voter's silence. A successor would begin that anew. */
     default boolean missesAVoter() {
         return false;

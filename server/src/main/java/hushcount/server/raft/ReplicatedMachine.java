@@ -21,7 +21,7 @@ public interface ReplicatedMachine {
     Remainder snapshot(Path directory) throws IOException;
 
     /**
-     * Replaces all state with a verified snapshot's. The directory is deleted when a newer snapshot exists, so read or
+     * Replaces all state with a snapshot's, which is verified but for its {@linkplain #isStateFile state files}. The directory is deleted when a newer snapshot exists, so read or
      * hard-link what is needed, and change nothing. It also holds files of the host's, whose names start with a dot.
      */
     void restore(Path directory) throws IOException;
@@ -45,6 +45,15 @@ public interface ReplicatedMachine {
      * is, and memory cannot replace damaged files.
      */
     default boolean keepsStateInFiles() {
+        return false;
+    }
+
+    /**
+     * Whether a snapshot's file is one of those. Its name must never be given to other content, on any node, and the machine must
+     * check each part as it reads it. A restore then need not wait until it is read through, and a copy need not fetch it twice.
+     * May overlap other calls.
+     */
+    default boolean isStateFile(Path file) {
         return false;
     }
 

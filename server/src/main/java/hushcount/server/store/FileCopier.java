@@ -1,5 +1,7 @@
 package hushcount.server.store;
 
+import java.util.LinkedHashMap;
+import java.nio.file.NoSuchFileException;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
@@ -53,6 +56,19 @@ public final class FileCopier implements AutoCloseable {
         }
     }
 
+    /** Files that the borrower holds already. Names are relative to an offer's root, and each must stand for one content only. */
+    public interface Stock {
+        Stock NONE = _ -> Optional.empty();
+
+        Optional<Path> find(Path name);
+
+        /** Comes first, with all that is on offer. */
+        default void keepOnly(List<Path> names) throws IOException {}
+
+        /** Comes for each file that has arrived whole. The file is deleted if the copy fails later. */
+        default void add(Path file) throws IOException {}
+    }
+
     private record Listed(Path file, long size) {}
 
     /** One per node. */
@@ -76,6 +92,11 @@ public final class FileCopier implements AutoCloseable {
 
     /** The same, but it fails at once if the sum of their sizes does not fit. */
     public void fetch(String node, String kind, String name, Path target, LongPredicate fits) throws IOException {
+        fetch(node, kind, name, target, fits, Stock.NONE);
+    }
+
+    /** The same for a sealed directory, but it links to the files that the stock has, and only the others must fit. */
+    public void fetch(String node, String kind, String name, Path target, LongPredicate fits, Stock stock) throws IOException {
         Directories.deleteTree(target);
         var listing = new ByteReader(
                 call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));
@@ -85,7 +106,10 @@ public final class FileCopier implements AutoCloseable {
             while (listing.hasRemaining()) {
                 files.add(new Listed(inside(target, listing.readString()), listing.readVarlong()));
             }
-            long bytes = files.stream().mapToLong(Listed::size).sum();
+            stock.keepOnly(files.stream().map(listed -> target.relativize(listed.file())).toList());
+            Map<Listed, Path> held = new LinkedHashMap<>();
+            files.forEach(listed -> stock.find(target.relativize(listed.file())).ifPresent(own -> held.put(listed, own)));
+            long bytes = files.stream().filter(listed -> !held.containsKey(listed)).mapToLong(Listed::size).sum();
             if (!fits.test(bytes)) {
                 throw new IOException("this node's disk has no room for the " + bytes + " bytes of " + name);
             }
@@ -93,7 +117,20 @@ public final class FileCopier implements AutoCloseable {
             Map<Path, Integer> checksums = new HashMap<>();
             for (int number = 0; number < files.size(); number++) {
                 Listed listed = files.get(number);
-                checksums.put(listed.file(), copy(node, loan, number, listed.file(), listed.size()));
+                if (!held.containsKey(listed)) {
+                    checksums.put(listed.file(), copy(node, loan, number, listed.file(), listed.size()));
+                    stock.add(listed.file());
+                }
+            }
+            for (Manifest.Entry wanted : held.isEmpty() ? List.<Manifest.Entry>of() : Manifest.entriesOf(target)) {
+                Listed listed = new Listed(wanted.file().normalize(), wanted.size());
+                Path own = held.get(listed);
+                if (own != null && linkIfSound(wanted, own)) {
+                    checksums.put(listed.file(), wanted.checksum());
+                } else if (own != null) {
+                    checksums.put(listed.file(), copy(node, loan, files.indexOf(listed), listed.file(), listed.size()));
+                    stock.add(listed.file());
+                }
             }
             if (Manifest.isSealed(target)) {
                 Manifest.verify(target, checksums);
@@ -121,6 +158,19 @@ public final class FileCopier implements AutoCloseable {
     @Override
     public void close() {
         lender.close();
+    }
+
+    /** The borrower's file may have rotted, or have been deleted meanwhile. */
+    private static boolean linkIfSound(Manifest.Entry wanted, Path own) throws IOException {
+        Files.createDirectories(Directories.parentOf(wanted.file()));
+        try {
+            Files.createLink(wanted.file(), own);
+            wanted.verify();
+            return true;
+        } catch (DamagedFileException | NoSuchFileException e) {
+            Files.deleteIfExists(wanted.file());
+            return false;
+        }
     }
 
     /** Returns the file's CRC32C. It is synced as it grows, since one long sync at the end would hold up the logs'. */

@@ -21,7 +21,22 @@ public final class Manifest {
     private static final String VOUCHER = ".voucher";
     private static final int READ_BYTES = 1 << 18;
 
-    public record Entry(Path file, long size, int checksum) {}
+    public record Entry(Path file, long size, int checksum) {
+        /** Reads the file, and throws {@link DamagedFileException} if it is missing or changed. */
+        public void verify() throws IOException {
+            verifyBy(_ -> Manifest.checksum(file));
+        }
+
+        private void verifyBy(Checksums checksums) throws IOException {
+            try {
+                if (size != Files.size(file) || checksum != checksums.of(this)) {
+                    throw new DamagedFileException(file, "it differs from its directory's manifest");
+                }
+            } catch (NoSuchFileException e) {
+                throw new DamagedFileException(file, "it is missing");
+            }
+        }
+    }
 
     private interface Checksums {
         int of(Entry entry) throws IOException;
@@ -86,10 +101,7 @@ public final class Manifest {
     private static void verify(Path directory, Checksums checksums) throws IOException {
         try {
             for (Entry entry : entriesOf(directory)) {
-                Path file = entry.file();
-                if (entry.size() != Files.size(file) || entry.checksum() != checksums.of(entry)) {
-                    throw new DamagedFileException(file, "it differs from its directory's manifest");
-                }
+                entry.verifyBy(checksums);
             }
         } catch (NoSuchFileException e) {
             throw new DamagedFileException(directory, e.getFile() + " is missing");
@@ -138,7 +150,7 @@ public final class Manifest {
         Files.delete(voucher);
     }
 
-    private static int checksum(Path file) throws IOException {
+    static int checksum(Path file) throws IOException {
         CRC32C crc = new CRC32C();
         long size = Files.size(file);
         if (size >= READ_BYTES && size % DirectInput.BLOCK_BYTES == 0) {

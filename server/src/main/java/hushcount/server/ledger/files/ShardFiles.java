@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.Effects;
@@ -75,6 +76,11 @@ public final class ShardFiles implements AutoCloseable {
             files.add(new StoredDay(linked.get(), day.getValue().restore(snapshot, linked.get())));
         }
         return files;
+    }
+
+    /** Whether it is a run, an image or a file of ids, whose name is random and whose blocks are checked as they are read. */
+    public static boolean isStoredFile(Path file) {
+        return Stream.of(StoredFile.Kind.values()).anyMatch(kind -> file.toString().endsWith(kind.ending()));
     }
 
     /** Copies the effects, which must be committed and of this shard's listeners. Those of an erased day are dropped. */

@@ -34,7 +34,11 @@ record StoredFile(Kind kind, long number, long bodyBytes, int indexBytes, int ch
         }
 
         String fileName(long number) {
-            return Long.toHexString(number) + "." + name().toLowerCase(Locale.ROOT);
+            return Long.toHexString(number) + ending();
+        }
+
+        String ending() {
+            return "." + name().toLowerCase(Locale.ROOT);
         }
     }
 

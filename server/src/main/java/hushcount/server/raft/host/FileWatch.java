@@ -33,6 +33,8 @@ final class FileWatch {
     private long lookedNanos = System.nanoTime();
     private long readNanos = lookedNanos;
     private volatile String problem = "";
+    private volatile boolean isDoubted;
+    private volatile boolean hasReadAll;
 
     FileWatch(ReplicaParts parts, RatisRun run) {
         this.parts = parts;
@@ -43,6 +45,11 @@ final class FileWatch {
     /** Empty unless damage was found and is not mended yet. */
     String problem() {
         return problem;
+    }
+
+    /** For any thread. Has the files read through without the usual rest. */
+    void readSoon() {
+        isDoubted = true;
     }
 
     /** Throws if the replica must start again, to be refilled from the others. */
@@ -60,6 +67,8 @@ final class FileWatch {
                     .orElse("");
             if (damage.isPresent()) {
                 mend(damage.get());
+            } else if (hasReadAll) {
+                files.stateFileCheck().noteSound();
             }
         }
     }
@@ -67,12 +76,14 @@ final class FileWatch {
     private void lookIfDue() {
         long now = System.nanoTime();
         long gapNanos = parts.link().tuning().patience().toNanos();
-        if (now - lookedNanos < gapNanos) {
+        // The first look waits too, which leaves the disk to the machine while it opens what it needs.
+        if (now - lookedNanos < gapNanos && !isDoubted) {
             return;
         }
         long bytes = parts.snapshotter().describe().bytes() + run.log().weightBetween(-1, Long.MAX_VALUE);
         long restNanos = Duration.ofSeconds(bytes / READ_BYTES_PER_SECOND).toNanos();
-        boolean readsAll = !problem.isEmpty() || now - readNanos >= gapNanos + restNanos;
+        boolean readsAll = isDoubted || files.stateFileCheck().isOwed() || !problem.isEmpty() || now - readNanos >= gapNanos + restNanos;
+        isDoubted = false;
         readNanos = readsAll ? now : readNanos;
         look = CompletableFuture.supplyAsync(
                 () -> findDamage(readsAll),
@@ -85,7 +96,12 @@ final class FileWatch {
     private Optional<IOException> findDamage(boolean readsAll) {
         try {
             run.log().checkStored(readsAll);
-            checkSnapshot(readsAll);
+            if (readsAll) {
+                files.stateFileCheck().readThrough();
+                hasReadAll = true;
+            } else {
+                checkSizes();
+            }
         } catch (DamagedFileException | NoSuchFileException e) {
             return Optional.of(e);
         } catch (IOException e) {
@@ -94,12 +110,10 @@ final class FileWatch {
         return Optional.empty();
     }
 
-    private void checkSnapshot(boolean readsAll) throws IOException {
+    private void checkSizes() throws IOException {
         Optional<Path> snapshot = files.snapshot();
         try {
-            if (snapshot.isPresent() && readsAll) {
-                Manifest.verify(snapshot.get());
-            } else if (snapshot.isPresent()) {
+            if (snapshot.isPresent()) {
                 Manifest.verifySizes(snapshot.get());
             }
         } catch (IOException e) {

@@ -60,7 +60,7 @@ final class RatisReplica implements Replica {
     /** These need no disk, and the others' gates need their answers most when this one's hangs. */
     private final Semaphore plainQuestions = new Semaphore(MOST_REQUESTS);
 
-    private final AtomicReference<@Nullable Path> lentSnapshot = new AtomicReference<>();
+    
 
     RatisReplica(
             ReplicaParts parts, ReplicatedMachine machine, GroupView view, FileCopier copier, RaftMetrics metrics) {
@@ -189,6 +189,11 @@ final class RatisReplica implements Replica {
                         ReplicaStatus.Role.STOPPED, 0, List.of(), false, -1, -1, snapshot, supervisor.problem()));
     }
 
+    @Override
+    public boolean hasCheckedFiles() {
+        return !parts.files().stateFileCheck().isOwed();
+    }
+
     /** Answers another node. Does not block. */
     CompletableFuture<byte[]> handle(GroupLink.Method method, byte[] request) {
         var run = supervisor.run();
@@ -205,13 +210,16 @@ final class RatisReplica implements Replica {
         return Environment.SYSTEM.within(parts.link().tuning().patience(), answer);
     }
 
-    /** The snapshot's files, for a follower. If they have rotted, its copy fails, and asking again leads to a new snapshot. */
+    /** The snapshot's files, for a follower. */
     FileCopier.Offer offerSnapshot() throws IOException {
-        Path snapshot = parts.files().snapshot().orElseThrow(() -> new IOException("there is no snapshot"));
-        if (snapshot.equals(lentSnapshot.getAndSet(snapshot))) {
-            parts.pool().execute(() -> replaceIfRotten(snapshot));
-        }
-        return FileCopier.Offer.wholeDirectory(snapshot);
+        return FileCopier.Offer.wholeDirectory(
+                parts.files().snapshot().orElseThrow(() -> new IOException("there is no snapshot")));
+    }
+
+    /** The same after a copy that failed. If the files have rotted, the check that this asks for leads to new ones. */
+    FileCopier.Offer offerDoubtedSnapshot() throws IOException {
+        supervisor.checkFilesSoon();
+        return offerSnapshot();
     }
 
     /** Answers a replica that has folded, whether this one runs or not. Does not block. */
@@ -233,16 +241,6 @@ final class RatisReplica implements Replica {
                     }
                 },
                 parts.pool());
-    }
-
-    private void replaceIfRotten(Path snapshot) {
-        try {
-            Manifest.verify(snapshot);
-        } catch (IOException e) {
-            if (parts.files().snapshot().equals(Optional.of(snapshot))) {
-                parts.snapshotter().request();
-            }
-        }
     }
 
     private CompletableFuture<byte[]> dispatch(

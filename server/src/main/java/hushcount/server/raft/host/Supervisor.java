@@ -1,5 +1,7 @@
 package hushcount.server.raft.host;
 
+import hushcount.server.store.DamagedFileException;
+import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -121,6 +123,10 @@ final class Supervisor {
         return Optional.ofNullable(watch).map(FileWatch::problem).orElse("");
     }
 
+    void checkFilesSoon() {
+        Optional.ofNullable(watch).ifPresent(FileWatch::readSoon);
+    }
+
     GroupView view() {
         return view;
     }
@@ -181,7 +187,13 @@ final class Supervisor {
                             List.of(backOff.multipliedBy(2), tuning.patience().dividedBy(2)));
                 }
             }
+            boolean wasSound = run().isPresent() && damage().isEmpty();
             stopRun();
+            if (wasSound) {
+                files.stateFileCheck().noteOrderlyStop();
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Group {} will check its files after the next start", parts.link().groupId(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -380,6 +392,9 @@ final class Supervisor {
         }
         problem = message;
         metrics.failures().inc();
+        if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause).anyMatch(DamagedFileException.class::isInstance)) {
+            files.stateFileCheck().suspectDamage();
+        }
         finishOverride(done -> done.completeExceptionally(cause));
         stopRun();
         if (owesTestimonyFromFiles) {

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
  * seed/              a first state, not yet adopted
  * draft/, incoming/  a snapshot being written, or being copied
+ * fetched/           the state files of a copy that broke off
+ * stopped            the replica stopped in order, with files that it had checked
  * damaged/           what failed its checks, kept until the replica has caught up again
  * </pre>
  */
@@ -46,6 +48,7 @@ public final class ReplicaFiles {
     private final Path directory;
     private final IntactMark mark;
     private final LogFiles log;
+    private final StateFileCheck stateFileCheck;
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
     private volatile boolean snapshotChecked;
     private volatile boolean suspect;
@@ -55,6 +58,7 @@ public final class ReplicaFiles {
     public ReplicaFiles(Path directory, RaftGroupId id) {
         this.directory = directory;
         this.mark = new IntactMark(directory);
+        this.stateFileCheck = new StateFileCheck(directory.resolve("stopped"), this::snapshot);
         this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"), mark);
     }
 
@@ -73,6 +77,10 @@ public final class ReplicaFiles {
 
     public LogFiles log() {
         return log;
+    }
+
+    public StateFileCheck stateFileCheck() {
+        return stateFileCheck;
     }
 
     public SnapshotLabel snapshotLabel() {
@@ -108,14 +116,24 @@ public final class ReplicaFiles {
 
     /** Reads the snapshot through, unless that has been done since it was found, written or copied. */
     public void checkSnapshot() throws IOException {
-        useSnapshot(_ -> {});
+        useSnapshot(snapshot -> {
+            if (!snapshotChecked) {
+                Manifest.verify(snapshot);
+                snapshotChecked = true;
+            }
+        });
     }
 
     public void restore(ReplicatedMachine machine) throws IOException {
         if (snapshot().isEmpty()) {
             machine.reset();
+            stateFileCheck.noteSound();
         }
-        useSnapshot(machine::restore);
+        useSnapshot(snapshot -> {
+            stateFileCheck.beforeRestore(snapshot, machine, mark.state() == IntactMark.State.INTACT, snapshotChecked);
+            machine.restore(snapshot);
+        });
+        stateFileCheck.noteRestored(machine);
     }
 
     /** Something could not be read, so the next recovery checks everything. */
@@ -144,6 +162,10 @@ public final class ReplicaFiles {
 
     public Path incoming() {
         return directory.resolve("incoming");
+    }
+
+    Path fetched() {
+        return directory.resolve("fetched");
     }
 
     public IntactMark.State markState() {
@@ -270,7 +292,11 @@ public final class ReplicaFiles {
         label = adopted;
         snapshotChecked = true;
         snapshotDamage = null;
+        if (sealed.equals(incoming())) {
+            stateFileCheck.noteCopied();
+        }
         deleteOtherSnapshots();
+        Directories.deleteTree(fetched());
     }
 
     /** The new snapshot is later in Raft's order, but may have a lower index. */
@@ -287,10 +313,6 @@ public final class ReplicaFiles {
             return;
         }
         try {
-            if (!snapshotChecked) {
-                Manifest.verify(snapshot);
-                snapshotChecked = true;
-            }
             use.accept(snapshot);
         } catch (UnreadableFileException e) {
             // It may have passed by the next recovery, which therefore reads for itself.

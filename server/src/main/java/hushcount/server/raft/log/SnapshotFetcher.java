@@ -1,5 +1,9 @@
 package hushcount.server.raft.log;
 
+import hushcount.server.store.DamagedFileException;
+import hushcount.rpc.RpcException;
+import java.util.Objects;
+import java.util.function.LongPredicate;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -12,6 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Copies the snapshot that a leader has offered, on a thread of its own. */
 public final class SnapshotFetcher {
     public static final String KIND = "snapshot";
+    /** The same files, for a borrower whose last copy of them was damaged or broke off. The lender then checks them. */
+    public static final String DOUBTED_KIND = "doubted-snapshot";
+
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetcher.class);
 
@@ -27,6 +34,7 @@ public final class SnapshotFetcher {
     private @Nullable Thread copying;
     private volatile boolean arrived;
     private volatile @Nullable Refused refused;
+    private volatile @Nullable String doubtedNode;
 
     public SnapshotFetcher(FileCopier copier, long groupId, ReplicaFiles files, ReplicatedMachine machine) {
         this.copier = copier;
@@ -73,16 +81,22 @@ public final class SnapshotFetcher {
             long heldBytes = Directories.filesUnder(files.directory()).stream()
                     .mapToLong(file -> file.toFile().length())
                     .sum();
-            // A lender that is asked again reads its whole snapshot, in case it has rotted.
+            
             Refused last = refused;
             if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
-                copier.fetch(offer.node(), KIND, Long.toString(groupId), files.incoming(), bytes -> {
+                String kind = offer.node().equals(doubtedNode) ? DOUBTED_KIND : KIND;
+                doubtedNode = null;
+                LongPredicate fits = bytes -> {
                     refused = machine.mayCopy(bytes, heldBytes) ? null : new Refused(offer, bytes);
                     return refused == null;
-                });
+                };
+                copier.fetch(offer.node(), kind, Long.toString(groupId), files.incoming(), fits, new HeldStateFiles(files, machine));
                 arrived = true;
             }
         } catch (IOException e) {
+            if (e instanceof DamagedFileException || RpcException.is(RpcException.Kind.REMOTE, Objects.requireNonNullElse(e.getCause(), e))) {
+                doubtedNode = offer.node();
+            }
             LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, offer.node(), e.toString());
         } finally {
             machine.copyEnded();

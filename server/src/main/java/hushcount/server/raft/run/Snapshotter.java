@@ -30,7 +30,8 @@ public final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
     private static final long LEAST_GAIN_BYTES = 1 << 20;
 
-    private record Purge(long index, long dueNanos) {}
+    /** @param keptBytes it waits until the entries after the index weigh so much */
+    private record Purge(long index, long dueNanos, long keptBytes) {}
 
     /** The room in which a snapshot did not fit. */
     private record Shortage(long usableBytes, long atNanos) {}
@@ -125,7 +126,7 @@ public final class Snapshotter {
         purgeWhatIsDue(run.log());
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
-        if ((requested || isDue(logWeight, driver.keepsStateInFiles() ? 0 : limit.snapshotBytes()))
+        if ((requested || (driver.keepsStateInFiles() ? areLinksDue(logWeight) : isDue(logWeight, limit.snapshotBytes())))
                 && !awaitsRoom()
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
@@ -196,20 +197,33 @@ public final class Snapshotter {
 
     private void purgeWhatIsDue(EntryLog log) throws IOException {
         OptionalLong due = purges.stream()
-                .filter(purge -> hurried || System.nanoTime() - purge.dueNanos() >= 0)
+                .filter(purge -> hurried || (System.nanoTime() - purge.dueNanos() >= 0 && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()))
                 .mapToLong(Purge::index)
                 .max();
         if (due.isPresent()) {
             log.purgeThrough(due.getAsLong());
             purges.removeIf(purge -> purge.index() <= due.getAsLong());
-            if (purges.isEmpty() && !isErasing() && !requested) {
+            if (purges.stream().allMatch(purge -> purge.keptBytes() > 0) && !isErasing() && !requested) {
                 files.unmarkErasing();
             }
         }
     }
 
-    private void purgeAfter(Duration delay) {
-        purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos()));
+    private void purgeAfter(Duration delay, long keptBytes) {
+        purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos(), keptBytes));
+    }
+
+    /** A snapshot of links costs little, and a start must replay all that follows it. */
+    private boolean areLinksDue(long logWeight) {
+        return isDue(logWeight, 0) || (logWeight > limit.jitter() * tuning.segmentBytes() && mayFit());
+    }
+
+    /**
+     * Each copy makes its own state files, so a member that has missed more than the log holds lacks all of the leader's. Entries
+     * are the cheaper way to catch up while they are well below that size.
+     */
+    private long logKeptForAbsentMembers() {
+        return Math.min(limit.snapshotBytes() / 4, 2 * tuning.leastLogBytes());
     }
 
     private void writeAsAsked(MachineDriver driver) throws IOException {
@@ -236,7 +250,7 @@ public final class Snapshotter {
     private void write(MachineDriver driver, boolean routine) throws IOException {
         // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
         if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
-            purgeAfter(Duration.ZERO);
+            purgeAfter(Duration.ZERO, 0);
             return;
         }
         boolean erases = erasureRequested.getAndSet(false);
@@ -264,7 +278,11 @@ public final class Snapshotter {
         shortage = null;
         written.inc();
         measureSnapshot();
-        purgeAfter(routine && !erases ? tuning.catchUpWindow() : Duration.ZERO);
+        if (routine && !erases) {
+            purgeAfter(tuning.catchUpWindow(), driver.keepsStateInFiles() ? logKeptForAbsentMembers() : 0);
+        } else {
+            purgeAfter(Duration.ZERO, 0);
+        }
         notBeforeNanos = System.nanoTime() + tuning.purgeDelay().toNanos();
     }
 }

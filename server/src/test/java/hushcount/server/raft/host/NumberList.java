@@ -1,5 +1,7 @@
 package hushcount.server.raft.host;
 
+import hushcount.server.store.Directories;
+import java.nio.file.Files;
 import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.ChecksummedInput;
@@ -37,6 +39,9 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     public volatile Function<byte[], List<Part>> erasableParts = _ -> List.of();
 
     public volatile @Nullable Thread restoring;
+    /** If set, snapshots link to the files in it, and a restore links them back. */
+    volatile @Nullable Path stateFolder;
+
     public volatile Runnable beforeCapture = () -> {};
     public volatile Remainder beforeWriting = Remainder.NONE;
     public volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
@@ -85,6 +90,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
         return () -> {
             beforeWriting.write();
             write(directory, captured);
+            linkStateFiles(stateFolder, directory);
         };
     }
 
@@ -95,6 +101,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
         if (failsReads) {
             throw new DamagedFileException(directory, "it cannot be read");
         }
+        linkStateFiles(directory, stateFolder);
         List<Long> restored = new ArrayList<>();
         try (var input = new ChecksummedInput(directory.resolve("numbers"), FORMAT)) {
             while (input.hasMore()) {
@@ -135,6 +142,28 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     @Override
     public synchronized void reset() {
         numbers.clear();
+    }
+
+    @Override
+    public boolean keepsStateInFiles() {
+        return stateFolder != null;
+    }
+
+    @Override
+    public boolean isStateFile(Path file) {
+        return file.toString().endsWith(".state");
+    }
+
+    private void linkStateFiles(@Nullable Path from, @Nullable Path to) throws IOException {
+        if (from == null || to == null) {
+            return;
+        }
+        for (Path old : Directories.list(to).stream().filter(this::isStateFile).toList()) {
+            Files.delete(old);
+        }
+        for (Path file : Directories.list(from).stream().filter(this::isStateFile).toList()) {
+            Files.createLink(Files.createDirectories(to).resolve(file.getFileName()), file);
+        }
     }
 
     private void use(long number) {
