@@ -10,6 +10,7 @@ import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
+import hushcount.bench.fleet.RecoveryBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
             MainBenchmark.class,
             PeerBenchmark.class,
             ControllerBenchmark.class,
+            RecoveryBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
             SimulateBenchmark.class,

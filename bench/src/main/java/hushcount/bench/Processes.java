@@ -1,5 +1,9 @@
 package hushcount.bench;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.nio.file.Files;
+import java.io.File;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import hushcount.cli.api.Failure;
@@ -23,6 +27,27 @@ public record Processes(List<ProcessHandle> handles) {
                         .totalCpuDuration()
                         .orElseThrow(() -> new Failure("process " + process.pid() + " has ended")))
                 .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** The CPU-seconds of a process, and of its busier kinds of threads, as Linux tells them. */
+    public static String describeThreads(ProcessHandle process) {
+        Map<String, Double> seconds = new HashMap<>();
+        process.info().totalCpuDuration().ifPresent(all -> seconds.put("all", all.toMillis() / 1e3));
+        File[] threads = new File("/proc/" + process.pid() + "/task").listFiles();
+        for (File thread : threads == null ? new File[0] : threads) {
+            try {
+                String kind = Files.readString(thread.toPath().resolve("comm")).replaceAll("(?<!^C)\\d+|\\s", "");
+                String times = Files.readString(thread.toPath().resolve("schedstat"));
+                seconds.merge(kind, Long.parseLong(times.substring(0, times.indexOf(' '))) / 1e9, Double::sum);
+            } catch (IOException ended) {
+                // Its time is still in the sum of all.
+            }
+        }
+        return seconds.entrySet().stream()
+                .filter(kind -> kind.getValue() >= 0.1)
+                .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                .map(kind -> "%s %.1f".formatted(kind.getKey(), kind.getValue()))
+                .collect(Collectors.joining(", "));
     }
 
     /** Resident memory, mapped files included. */

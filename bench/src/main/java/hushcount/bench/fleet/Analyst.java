@@ -44,6 +44,20 @@ final class Analyst {
         }
     }
 
+    /** Waits for each release and reads it, and then reads all again. Returns as many as could be read. */
+    Published readSpan() {
+        try {
+            for (int number = 0; number < span.minutes(); number++) {
+                await(nodes, span.minute(number));
+                readNext();
+            }
+            readAllAgain();
+        } catch (Failure unread) {
+            System.err.println(unread.getMessage());
+        }
+        return published();
+    }
+
     /** Reads the next release, which must be published. */
     void readNext() {
         releases.add(read(releases.size()));

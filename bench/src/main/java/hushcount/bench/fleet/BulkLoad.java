@@ -2,7 +2,7 @@ package hushcount.bench.fleet;
 
 import hushcount.bench.Figures;
 import hushcount.cli.api.Connection;
-import hushcount.cli.api.Failure;
+
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
 import hushcount.generator.Model;
@@ -35,7 +35,7 @@ public final class BulkLoad implements AutoCloseable {
     /** A client has one batch in flight for each shard, so a lone one would limit the rate itself. */
     private static final int PRODUCERS = 4;
 
-    private static final Quirks ON_TIME = new Quirks(0, Quirks.USUAL.longestDelay(), 0, 0);
+    static final Quirks ON_TIME = new Quirks(0, Quirks.USUAL.longestDelay(), 0, 0);
 
     /** Is told of each batch: when its first event was due, and when its last had a verdict. */
     public interface Waits {
@@ -97,18 +97,9 @@ public final class BulkLoad implements AutoCloseable {
     /** Holds the releases against the verdicts. The load's last minute must have ended. */
     public Outcome judge() throws IOException {
         Nodes nodes = new Nodes(connection, Role.ANALYST, 0);
-        Analyst analyst = new Analyst(nodes, sample, span);
-        try {
-            for (int number = 0; number < span.minutes(); number++) {
-                Analyst.await(nodes, span.minute(number));
-                analyst.readNext();
-            }
-            analyst.readAllAgain();
-        } catch (Failure unread) {
-            System.err.println(unread.getMessage());
-        }
+        Published published = new Analyst(nodes, sample, span).readSpan();
         Figures figures = new Figures().put("offered", traffic.pace().events());
-        Reconciliation books = new Reconciliation(span, 1, List.of(keeper.books()), analyst.published());
+        Reconciliation books = new Reconciliation(span, 1, List.of(keeper.books()), published);
         books.addTo(figures);
         return new Outcome(books.problems(), figures);
     }

@@ -1,0 +1,24 @@
+package hushcount.bench.fleet;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The longest wait for a verdict among the events that were due in each second. Thread-safe. */
+final class LongestWaits {
+    private final NavigableMap<Long, Long> millisBySecond = new ConcurrentSkipListMap<>();
+
+    void noteAnswer(Instant due) {
+        millisBySecond.merge(
+                due.getEpochSecond(), Duration.between(due, Instant.now()).toMillis(), Math::max);
+    }
+
+    /** Infinite if nothing that was due in that time has been answered. */
+    double secondsBetween(Instant from, Instant until) {
+        return millisBySecond.subMap(from.getEpochSecond(), until.getEpochSecond()).values().stream()
+                .mapToDouble(millis -> millis / 1e3)
+                .max()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+}
