@@ -1,5 +1,6 @@
 package hushcount.cli;
 
+import hushcount.cli.local.TrainCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -54,6 +55,7 @@ public final class Main {
             GenerateCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            TrainCommand.class,
             SendCommand.class,
             ReplayCommand.class,
             PlanCommand.class,
