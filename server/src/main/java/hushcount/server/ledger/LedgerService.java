@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's ledgers: joins their parts, and has the thread that keeps the right copies and may wait for the disk. {@link
@@ -50,6 +52,7 @@ public final class LedgerService implements AutoCloseable {
     private final Lease lease;
     private final Horizon horizon;
     private final Capacity capacity;
+    private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
     private final LoadGuard loads;
@@ -86,6 +89,7 @@ public final class LedgerService implements AutoCloseable {
 
         this.env = env;
         this.cluster = cluster;
+        auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
         horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
@@ -133,6 +137,10 @@ public final class LedgerService implements AutoCloseable {
     /** Answers an untrusted {@link Ingest} request without blocking. Fails if any of it is malformed. */
     public CompletableFuture<byte[]> ingest(byte[] request) {
         return intake.answer(request);
+    }
+
+    public @Nullable FailedAudit failedAudit() {
+        return auditAlarm.raised();
     }
 
     public DeltaFeed feed() {
@@ -229,6 +237,7 @@ public final class LedgerService implements AutoCloseable {
                 .filter(copy -> copy.inMemory().isPresent())
                 .toList());
         divideMemory();
+        auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
         if (view == null) {
@@ -342,6 +351,13 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void filesGrew() {
             once.ifPresent(JudgingOnce::filesGrew);
+        }
+
+        @Override
+        public void auditFailed(FailedAudit failure) {
+            auditAlarm.raise(failure);
+            cluster.reportSoon();
+            auditAlarm.save();
         }
 
         @Override
