@@ -1,15 +1,15 @@
 package hushcount.bench;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.nio.file.Files;
-import java.io.File;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import hushcount.cli.api.Failure;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** What some processes use, as the operating system sees it. */

@@ -1,6 +1,5 @@
 package hushcount.cli;
 
-import hushcount.cli.local.TrainCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -12,6 +11,7 @@ import hushcount.cli.api.StandardOutput;
 import hushcount.cli.api.Times;
 import hushcount.cli.demo.DemoCommand;
 import hushcount.cli.generate.GenerateCommand;
+import hushcount.cli.local.TrainCommand;
 import hushcount.cli.local.UpCommand;
 import hushcount.cli.plan.PlanCommand;
 import hushcount.cli.read.ExportCommand;

@@ -2,7 +2,6 @@ package hushcount.bench.fleet;
 
 import hushcount.bench.Figures;
 import hushcount.cli.api.Connection;
-
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
 import hushcount.generator.Model;

@@ -118,8 +118,8 @@ public final class RecoveryBenchmark implements Callable<Integer> {
         String core = String.valueOf(cores.isEmpty() ? node : cores.get(node));
         Path folder = cluster.resolve("nodes").resolve(name);
         var launch = new ProcessBuilder("taskset", "-c", core, launcher.toString(), "node", "--dir=" + folder);
-        String memory = "-Xmx%dm -D%s=%d".formatted(
-                Math.max(768, memoryMebibytes / 4), Environment.MEMORY_PROPERTY, memoryMebibytes << 20);
+        String memory = "-Xmx%dm -D%s=%d"
+                .formatted(Math.max(768, memoryMebibytes / 4), Environment.MEMORY_PROPERTY, memoryMebibytes << 20);
         launch.environment().merge("HUSHCOUNT_JAVA_OPTS", memory, (given, own) -> own + " " + given);
         var started = new ScheduledNode(name, launch, out, false);
         Thread.ofPlatform().daemon().start(() -> {

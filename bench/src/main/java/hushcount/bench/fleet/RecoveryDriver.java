@@ -6,16 +6,14 @@ import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Table;
 import hushcount.cli.generate.Amounts;
+import hushcount.formats.Json;
 import hushcount.generator.Model;
 import hushcount.generator.Pace;
-import hushcount.generator.Quirks;
 import hushcount.generator.Shape;
 import hushcount.generator.Traffic;
 import hushcount.generator.load.Share;
 import hushcount.server.identity.Role;
-import hushcount.formats.Json;
 import java.io.IOException;
-import tools.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** Fills a cluster with heavy listeners, keeps it loaded through a plan's faults, and reports the waits and the counts' check. */
 final class RecoveryDriver {
@@ -65,18 +64,20 @@ final class RecoveryDriver {
         long fillEvents = Math.round(stateBytes * plan.nodes / STATE_BYTES_AN_EVENT);
         Traffic traffic = traffic(fillEvents, start);
         Sample sample = new Sample(traffic);
-        
+
         Span span = Span.covering(Instant.now(), plan.end(start));
         Bookkeeper keeper = new Bookkeeper(sample, span);
         Nodes nodes = new Nodes(connection, Role.OPERATOR, 0);
         List<RecoveryLoad> loads = new ArrayList<>();
-        try (var probe = new RecoveryLoad(connection, traffic, new Share(PRODUCERS, PRODUCERS + 1), keeper, probeWaits)) {
+        try (var probe =
+                new RecoveryLoad(connection, traffic, new Share(PRODUCERS, PRODUCERS + 1), keeper, probeWaits)) {
             for (int part = 0; part < PRODUCERS; part++) {
                 loads.add(new RecoveryLoad(connection, traffic, new Share(part, PRODUCERS + 1), keeper, loadWaits));
             }
             double fullRate = fill(loads, fillEvents, plan.fillEnd(start));
             double heldRate = rate != null ? rate : loadShare * fullRate;
-            System.err.printf("%s Filled at %,.0f events a second; holding %,.0f.%n", Instant.now(), fullRate, heldRate);
+            System.err.printf(
+                    "%s Filled at %,.0f events a second; holding %,.0f.%n", Instant.now(), fullRate, heldRate);
             Figures figures = new Figures().put("full_per_s", fullRate).put("held_per_s", heldRate);
             Deadline.sleepUntil(plan.fillEnd(start));
             List<RecoveryWatch.Seen> seen = runSteps(plan, start, loads, probe, heldRate, new RecoveryWatch(nodes));
@@ -130,7 +131,8 @@ final class RecoveryDriver {
         List<RecoveryWatch.Seen> seen = new ArrayList<>();
         for (Step step : steps) {
             seen.add(watch.watch(step, plan.endOf(step)));
-            System.err.println(Instant.now() + " So far: " + row(plan, step, seen.getLast()).json());
+            System.err.println(Instant.now() + " So far: "
+                    + row(plan, step, seen.getLast()).json());
         }
         for (Future<?> task : sending) {
             task.get();

@@ -26,7 +26,12 @@ final class LedgerMetrics {
                 "listener_bytes",
                 "Memory that holds listeners' ids and caps",
                 copy -> copy.machine.listenerBytes());
-        sum(registry, copies, "led_listener_bytes", "Memory that all listeners of the shards that this node leads would take", copy -> copy.replica.isLeader() ? copy.machine.neededBytes() : 0);
+        sum(
+                registry,
+                copies,
+                "led_listener_bytes",
+                "Memory that all listeners of the shards that this node leads would take",
+                copy -> copy.replica.isLeader() ? copy.machine.neededBytes() : 0);
         sum(
                 registry,
                 copies,

@@ -156,7 +156,9 @@ public final class LedgerService implements AutoCloseable {
     /** Whether a copy is reading its own files. Only one with a leader counts, since no other is sure to finish. */
     public boolean isLoading() {
         return copies.values().stream()
-                .anyMatch(copy -> (copy.replica.status().role() == ReplicaStatus.Role.LOADING || !copy.replica.hasCheckedFiles()) && copy.leader().isPresent());
+                .anyMatch(copy ->
+                        (copy.replica.status().role() == ReplicaStatus.Role.LOADING || !copy.replica.hasCheckedFiles())
+                                && copy.leader().isPresent());
     }
 
     /** See {@link NodeReport#roomBytes}. */

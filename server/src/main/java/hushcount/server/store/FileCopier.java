@@ -1,7 +1,5 @@
 package hushcount.server.store;
 
-import java.util.LinkedHashMap;
-import java.nio.file.NoSuchFileException;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
@@ -11,10 +9,12 @@ import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -96,7 +96,8 @@ public final class FileCopier implements AutoCloseable {
     }
 
     /** The same for a sealed directory, but it links to the files that the stock has, and only the others must fit. */
-    public void fetch(String node, String kind, String name, Path target, LongPredicate fits, Stock stock) throws IOException {
+    public void fetch(String node, String kind, String name, Path target, LongPredicate fits, Stock stock)
+            throws IOException {
         Directories.deleteTree(target);
         var listing = new ByteReader(
                 call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));
@@ -106,10 +107,16 @@ public final class FileCopier implements AutoCloseable {
             while (listing.hasRemaining()) {
                 files.add(new Listed(inside(target, listing.readString()), listing.readVarlong()));
             }
-            stock.keepOnly(files.stream().map(listed -> target.relativize(listed.file())).toList());
+            stock.keepOnly(files.stream()
+                    .map(listed -> target.relativize(listed.file()))
+                    .toList());
             Map<Listed, Path> held = new LinkedHashMap<>();
-            files.forEach(listed -> stock.find(target.relativize(listed.file())).ifPresent(own -> held.put(listed, own)));
-            long bytes = files.stream().filter(listed -> !held.containsKey(listed)).mapToLong(Listed::size).sum();
+            files.forEach(
+                    listed -> stock.find(target.relativize(listed.file())).ifPresent(own -> held.put(listed, own)));
+            long bytes = files.stream()
+                    .filter(listed -> !held.containsKey(listed))
+                    .mapToLong(Listed::size)
+                    .sum();
             if (!fits.test(bytes)) {
                 throw new IOException("this node's disk has no room for the " + bytes + " bytes of " + name);
             }

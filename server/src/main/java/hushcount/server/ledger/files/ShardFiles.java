@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.Effects;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One copy's files for one ledger shard, which hold every committed effect of the days that are kept.
@@ -80,7 +80,8 @@ public final class ShardFiles implements AutoCloseable {
 
     /** Whether it is a run, an image or a file of ids, whose name is random and whose blocks are checked as they are read. */
     public static boolean isStoredFile(Path file) {
-        return Stream.of(StoredFile.Kind.values()).anyMatch(kind -> file.toString().endsWith(kind.ending()));
+        return Stream.of(StoredFile.Kind.values())
+                .anyMatch(kind -> file.toString().endsWith(kind.ending()));
     }
 
     /** Copies the effects, which must be committed and of this shard's listeners. Those of an erased day are dropped. */

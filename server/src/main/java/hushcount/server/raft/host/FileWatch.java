@@ -82,7 +82,10 @@ final class FileWatch {
         }
         long bytes = parts.snapshotter().describe().bytes() + run.log().weightBetween(-1, Long.MAX_VALUE);
         long restNanos = Duration.ofSeconds(bytes / READ_BYTES_PER_SECOND).toNanos();
-        boolean readsAll = isDoubted || files.stateFileCheck().isOwed() || !problem.isEmpty() || now - readNanos >= gapNanos + restNanos;
+        boolean readsAll = isDoubted
+                || files.stateFileCheck().isOwed()
+                || !problem.isEmpty()
+                || now - readNanos >= gapNanos + restNanos;
         isDoubted = false;
         readNanos = readsAll ? now : readNanos;
         look = CompletableFuture.supplyAsync(

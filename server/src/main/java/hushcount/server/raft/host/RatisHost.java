@@ -83,7 +83,9 @@ public final class RatisHost implements RaftHost {
                 request -> replica(GroupLink.groupOf(request)).answerFolded(request));
         Detour.serve(peers, tuning);
         copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
-        copier.serve(SnapshotFetcher.DOUBTED_KIND, name -> replica(Long.parseLong(name)).offerDoubtedSnapshot());
+        copier.serve(
+                SnapshotFetcher.DOUBTED_KIND,
+                name -> replica(Long.parseLong(name)).offerDoubtedSnapshot());
     }
 
     @Override

@@ -20,25 +20,21 @@ import hushcount.server.raft.standing.Membership;
 import hushcount.server.raft.standing.ReplicaStanding;
 import hushcount.server.raft.standing.Successions;
 import hushcount.server.store.FileCopier;
-import hushcount.server.store.Manifest;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
-import org.jspecify.annotations.Nullable;
 
 /** A replica as its owner and the other nodes see it, whether or not Ratis is running it at the moment. */
 final class RatisReplica implements Replica {
@@ -59,8 +55,6 @@ final class RatisReplica implements Replica {
     private final Semaphore requests = new Semaphore(MOST_REQUESTS);
     /** These need no disk, and the others' gates need their answers most when this one's hangs. */
     private final Semaphore plainQuestions = new Semaphore(MOST_REQUESTS);
-
-    
 
     RatisReplica(
             ReplicaParts parts, ReplicatedMachine machine, GroupView view, FileCopier copier, RaftMetrics metrics) {

@@ -1,7 +1,5 @@
 package hushcount.server.raft.host;
 
-import hushcount.server.store.DamagedFileException;
-import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
@@ -19,6 +17,7 @@ import hushcount.server.raft.run.RatisRun;
 import hushcount.server.raft.run.ReplicaParts;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.ReplicaStanding;
+import hushcount.server.store.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -193,7 +193,10 @@ final class Supervisor {
                 files.stateFileCheck().noteOrderlyStop();
             }
         } catch (IOException e) {
-            LOGGER.debug("Group {} will check its files after the next start", parts.link().groupId(), e);
+            LOGGER.debug(
+                    "Group {} will check its files after the next start",
+                    parts.link().groupId(),
+                    e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -392,7 +395,8 @@ final class Supervisor {
         }
         problem = message;
         metrics.failures().inc();
-        if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause).anyMatch(DamagedFileException.class::isInstance)) {
+        if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+                .anyMatch(DamagedFileException.class::isInstance)) {
             files.stateFileCheck().suspectDamage();
         }
         finishOverride(done -> done.completeExceptionally(cause));

@@ -1,14 +1,14 @@
 package hushcount.server.raft.log;
 
-import hushcount.server.store.DamagedFileException;
 import hushcount.rpc.RpcException;
-import java.util.Objects;
-import java.util.function.LongPredicate;
 import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +18,6 @@ public final class SnapshotFetcher {
     public static final String KIND = "snapshot";
     /** The same files, for a borrower whose last copy of them was damaged or broke off. The lender then checks them. */
     public static final String DOUBTED_KIND = "doubted-snapshot";
-
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetcher.class);
 
@@ -81,7 +80,7 @@ public final class SnapshotFetcher {
             long heldBytes = Directories.filesUnder(files.directory()).stream()
                     .mapToLong(file -> file.toFile().length())
                     .sum();
-            
+
             Refused last = refused;
             if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
                 String kind = offer.node().equals(doubtedNode) ? DOUBTED_KIND : KIND;
@@ -90,11 +89,18 @@ public final class SnapshotFetcher {
                     refused = machine.mayCopy(bytes, heldBytes) ? null : new Refused(offer, bytes);
                     return refused == null;
                 };
-                copier.fetch(offer.node(), kind, Long.toString(groupId), files.incoming(), fits, new HeldStateFiles(files, machine));
+                copier.fetch(
+                        offer.node(),
+                        kind,
+                        Long.toString(groupId),
+                        files.incoming(),
+                        fits,
+                        new HeldStateFiles(files, machine));
                 arrived = true;
             }
         } catch (IOException e) {
-            if (e instanceof DamagedFileException || RpcException.is(RpcException.Kind.REMOTE, Objects.requireNonNullElse(e.getCause(), e))) {
+            if (e instanceof DamagedFileException
+                    || RpcException.is(RpcException.Kind.REMOTE, Objects.requireNonNullElse(e.getCause(), e))) {
                 doubtedNode = offer.node();
             }
             LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, offer.node(), e.toString());

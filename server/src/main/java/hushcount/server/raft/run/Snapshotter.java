@@ -126,7 +126,10 @@ public final class Snapshotter {
         purgeWhatIsDue(run.log());
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
-        if ((requested || (driver.keepsStateInFiles() ? areLinksDue(logWeight) : isDue(logWeight, limit.snapshotBytes())))
+        if ((requested
+                        || (driver.keepsStateInFiles()
+                                ? areLinksDue(logWeight)
+                                : isDue(logWeight, limit.snapshotBytes())))
                 && !awaitsRoom()
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
@@ -197,7 +200,9 @@ public final class Snapshotter {
 
     private void purgeWhatIsDue(EntryLog log) throws IOException {
         OptionalLong due = purges.stream()
-                .filter(purge -> hurried || (System.nanoTime() - purge.dueNanos() >= 0 && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()))
+                .filter(purge -> hurried
+                        || (System.nanoTime() - purge.dueNanos() >= 0
+                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()))
                 .mapToLong(Purge::index)
                 .max();
         if (due.isPresent()) {

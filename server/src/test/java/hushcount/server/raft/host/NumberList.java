@@ -1,15 +1,15 @@
 package hushcount.server.raft.host;
 
-import hushcount.server.store.Directories;
-import java.nio.file.Files;
 import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,7 +161,8 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
         for (Path old : Directories.list(to).stream().filter(this::isStateFile).toList()) {
             Files.delete(old);
         }
-        for (Path file : Directories.list(from).stream().filter(this::isStateFile).toList()) {
+        for (Path file :
+                Directories.list(from).stream().filter(this::isStateFile).toList()) {
             Files.createLink(Files.createDirectories(to).resolve(file.getFileName()), file);
         }
     }

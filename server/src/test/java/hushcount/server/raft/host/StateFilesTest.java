@@ -1,10 +1,8 @@
 package hushcount.server.raft.host;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import hushcount.fixtures.Lengthy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Lengthy;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -16,6 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,10 +73,7 @@ class StateFilesTest {
         DamageTest.flipAByte(stateFolder("c").resolve("1.state"));
 
         assertThat(isCheckedWhileRestoring("c")).isFalse();
-        group.await(
-                "a checked copy",
-                () -> group.node("c").replica().hasCheckedFiles()
-                        && group.isOpen("c"));
+        group.await("a checked copy", () -> group.node("c").replica().hasCheckedFiles() && group.isOpen("c"));
         assertThat(filesOf("c").snapshotIsSound()).isTrue();
         group.assertNothingLost();
     }
