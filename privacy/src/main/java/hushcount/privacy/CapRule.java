@@ -187,11 +187,6 @@ public final class CapRule {
         return exact ? keyState & ~DISCOUNT_MASK : keyState;
     }
 
-    /** Whether the listener has spent more than so many points. */
-    public static boolean hasSpentOver(long listener, int points) {
-        return spent(listener) > (long) points * KeySpec.UNITS;
-    }
-
     public static double pointsSpent(long listener) {
         return (double) spent(listener) / KeySpec.UNITS;
     }

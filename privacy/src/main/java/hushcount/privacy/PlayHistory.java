@@ -18,10 +18,17 @@ public final class PlayHistory {
 
     /** Adds one play. The order does not matter. */
     public void add(int minute) {
-        if (size == minutes.length) {
+        addOneOrTwo(minute, 1);
+    }
+
+    /** Adds one or two plays in the same minute, without a branch on which. */
+    public void addOneOrTwo(int minute, int plays) {
+        if (size + 2 > minutes.length) {
             minutes = Arrays.copyOf(minutes, 2 * size);
         }
-        minutes[size++] = minute;
+        minutes[size] = minute;
+        minutes[size + 1] = minute;
+        size += plays;
         latestMinute = Math.max(latestMinute, minute);
     }
 

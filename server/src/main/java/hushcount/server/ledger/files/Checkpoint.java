@@ -18,8 +18,8 @@ final class Checkpoint {
      */
     private static final double MERGE_RATIO = 2.5;
 
-    /** More than a slot grows between two halvings, each of which makes a new filter anyway. */
-    private static final int FILTER_GROWTH = 3;
+    /** Cutting a slot or resizing its filter reads all its ids. Each leaves room for so much growth, if the day is long enough. */
+    private static final double MOST_GROWTH = 4;
 
     /** About what a light listener's effects shrink by in an image. A heavy one's shrink more. */
     private static final int TAIL_BYTES_AN_IMAGE_BYTE = 4;
@@ -41,13 +41,12 @@ final class Checkpoint {
             FreshIds fresh = replayRuns(slot);
             byte[] freshGroups = fresh.grouped();
             List<SlotFiles> made = new ArrayList<>();
-            for (HashRange part : partsOf(slot)) {
-                long freshIds = Ranges.share(fresh.size(), part, before.range());
-                made.add(write(
-                        slot,
-                        part,
-                        fileIds(part, freshGroups, freshIds),
-                        Math.max(before.minute(), fresh.lastMinute())));
+            Pace pace = before.pace().followedBy(fresh.pace(), fresh.size() / (fresh.size() + idsIn(before.idFiles(), before.range()) + 1.0));
+            double growth = Math.min(MOST_GROWTH, 1 + pace.stillToCome());
+            for (HashRange part : partsOf(slot, growth)) {
+                List<IdFile> idFiles = fileIds(part, freshGroups, Ranges.share(fresh.size(), part, before.range()));
+                var image = new SlotFiles.Image(writeImage(slot, part, idFiles, growth), part, pace);
+                made.add(new SlotFiles(part, image, idFiles, view.layout().nextRun(), 0, before.generation() + 1));
             }
             return made;
         }
@@ -72,11 +71,14 @@ final class Checkpoint {
         return fresh;
     }
 
-    private List<HashRange> partsOf(Slot slot) {
+    /** A slot whose filter must be refilled anyway is cut now if it would outgrow the limit before the next time. */
+    private List<HashRange> partsOf(Slot slot, double growth) {
+        boolean refills = imageBytes() > limits.slotBytes() || !keepsFilter(slot, before.range());
+        double bytes = refills ? imageBytes() * growth : 0;
         HashRange range = before.range();
         int parts = 1;
         // A listener cannot be divided, and neither can a range of one hash.
-        while (imageBytes() > parts * limits.slotBytes()
+        while (bytes / parts > (double) limits.slotBytes()
                 && 2 * parts <= slot.listeners()
                 && Long.compareUnsigned(2L * parts - 1, range.last() - range.first()) <= 0) {
             parts *= 2;
@@ -97,8 +99,8 @@ final class Checkpoint {
         return List.copyOf(after);
     }
 
-    private SlotFiles write(Slot slot, HashRange part, List<IdFile> idFiles, int minute) throws IOException {
-        long capacity = idCapacityFor(slot, part, idFiles, minute);
+    private StoredFile writeImage(Slot slot, HashRange part, List<IdFile> idFiles, double growth) throws IOException {
+        long capacity = idCapacityFor(slot, part, idFiles, growth);
         try (Slot packed = slot.repack(part, capacity)) {
             if (capacity != slot.idCapacity()) {
                 FilterRefill.fill(packed, view.folder(), idFiles);
@@ -108,25 +110,33 @@ final class Checkpoint {
                 written.add(writer.finish(new byte[0]));
             }
         }
-        var image = new SlotFiles.Image(written.getLast(), part, minute);
-        return new SlotFiles(part, image, idFiles, view.layout().nextRun(), 0, before.generation() + 1);
+        return written.getLast();
     }
 
     /**
      * Resizing the filter reads all the slot's ids, so it is kept until the next tail would overfill it. A new one has room to
      * grow, but not beyond what the day's pace so far predicts for midnight, which is when memory is shortest.
      */
-    private long idCapacityFor(Slot slot, HashRange part, List<IdFile> idFiles, int minute) {
-        long ids = idFiles.stream().mapToLong(file -> file.idsOf(part)).sum();
-        long coming = view.layout().longestTail(part, Ranges.share(imageBytes(), part, before.range()), limits);
-        long atMidnight = ids * Tree.MINUTES / (minute + 1);
-        long needed = ids + coming;
-        boolean holdsOthers = !part.equals(before.range())
-                || (before.image() != null && !before.image().range().equals(part));
-        if (!holdsOthers && slot.hasRoomForIds(coming)) {
+    private long idCapacityFor(Slot slot, HashRange part, List<IdFile> idFiles, double growth) {
+        if (keepsFilter(slot, part)) {
             return slot.idCapacity();
         }
-        return Math.max(needed, Math.min(atMidnight, FILTER_GROWTH * needed));
+        long ids = idsIn(idFiles, part);
+        return Math.max(ids + comingIds(part), (long) (ids * growth));
+    }
+
+    private boolean keepsFilter(Slot slot, HashRange part) {
+        boolean holdsOthers = !part.equals(before.range())
+                || (before.image() != null && !before.image().range().equals(part));
+        return !holdsOthers && slot.hasRoomForIds(comingIds(part));
+    }
+
+    private long comingIds(HashRange part) {
+        return view.layout().longestTail(part, Ranges.share(imageBytes(), part, before.range()), limits);
+    }
+
+    private static long idsIn(List<IdFile> idFiles, HashRange part) {
+        return idFiles.stream().mapToLong(file -> file.idsOf(part)).sum();
     }
 
     /** An estimate for the new images together. */

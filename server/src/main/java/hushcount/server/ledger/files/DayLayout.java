@@ -24,6 +24,9 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
     private static final double LONGEST_TAIL_SHARE = 1;
     private static final double TAIL_SHARE_AT_MIDNIGHT = 0.2;
 
+    private static final int SLOTS_A_SMALLEST_RUN = 16;
+    private static final int LARGEST_RUN_FACTOR = 3;
+
     /** Leaves out the runs that no slot lacks. */
     DayLayout {
         long needed = slots.stream().mapToLong(SlotFiles::firstRun).min().orElseThrow();
@@ -85,6 +88,11 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
                 : Optional.empty();
     }
 
+    /** The pending effects that make a run. Many slots make runs larger, since each slot's section costs a read. */
+    long runBytes(Limits limits) {
+        return (long) limits.runBytes() * Math.clamp(slots.size() / SLOTS_A_SMALLEST_RUN, 1, LARGEST_RUN_FACTOR);
+    }
+
     /** By how much the tails are longer than they may be. */
     long overdueBytes(Limits limits) {
         long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
@@ -99,13 +107,13 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
         if (!calibration.parameters().hasLargeCaps(0)) {
             return TAIL_SHARE_UNDER_SMALL_CAPS;
         }
-        double minutes = slots.stream().mapToInt(SlotFiles::minute).max().orElseThrow() + 1;
-        return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + (Tree.MINUTES - minutes) / minutes);
+        Pace newest = slots.stream().map(SlotFiles::pace).max(Comparator.comparingInt(Pace::minute)).orElseThrow();
+        return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome());
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
-        long leastBytes = Ranges.share(limits.leastTailBytes() + limits.runBytes(), part, range());
+        long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
         return Math.max(leastBytes, (long) (2 * imageBytes * tailShare())) / effectBytes;
     }

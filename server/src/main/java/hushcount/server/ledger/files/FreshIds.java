@@ -50,9 +50,9 @@ final class FreshIds {
         return size;
     }
 
-    /** The minute of the day of the last effect, or 0. */
-    int lastMinute() {
-        return size == 0 ? 0 : Effects.minuteOf(marks[size - 1]);
+    /** The median minute stands in for the mean. */
+    Pace pace() {
+        return size == 0 ? Pace.FIRST : new Pace(Effects.minuteOf(marks[size - 1]), Effects.minuteOf(marks[size / 2]));
     }
 
     /** In the layout of {@link IdGroups}. */

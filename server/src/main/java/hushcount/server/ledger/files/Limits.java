@@ -3,13 +3,13 @@ package hushcount.server.ledger.files;
 /**
  * The sizes at which upkeep falls due. Tests make them tiny; journal/ledger-files.md has the reasons for the defaults.
  *
- * @param runBytes pending effects of a day that are written as a run without waiting for a snapshot
+ * @param runBytes pending effects of a day that are written as a run without waiting for a snapshot, if it has few slots
  * @param leastTailBytes a day's runs may hold so much without a checkpoint, however small its images are
  * @param slotBytes the size above which a checkpoint halves a slot
  * @param mostRuns how many runs a slot's image may lack, since opening the slot takes a read for each
  */
 public record Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns) {
-    public static final Limits DEFAULT = new Limits(4 << 20, 16 << 20, 24 << 20, 128);
+    public static final Limits DEFAULT = new Limits(4 << 20, 16 << 20, 24 << 20, 256);
 
     public Limits {
         if (runBytes < 1 || leastTailBytes < 1 || slotBytes < 1 || mostRuns < 1) {

@@ -31,6 +31,10 @@ final class PendingEffects {
             this.closed = closed;
         }
 
+        boolean hasFilter() {
+            return filter != null;
+        }
+
         boolean mayHoldAnyOf(IdSearch search) {
             RunFilter known = filter;
             if (known == null && closed) {

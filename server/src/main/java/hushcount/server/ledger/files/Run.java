@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import java.util.concurrent.ConcurrentHashMap;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
@@ -16,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * A file of consecutive effects, with one section for each slot, so that a slot's part is one read. The index lists the
  * sections' ranges and lengths. If a slot was halved meanwhile, the section of the whole comes before those of its halves.
  */
-record Run(StoredFile file, List<Section> sections) {
+final class Run {
+    private final StoredFile file;
+    private final List<Section> sections;
+    /** A look-up asks every run for one slot's sections, and must not pay for all the other slots'. */
+    private final Map<HashRange, List<Section>> sectionsBySlot = new ConcurrentHashMap<>();
+
     interface Taker {
         /** The effects are only valid during the call. */
         void take(Effects effects) throws IOException;
@@ -26,7 +32,7 @@ record Run(StoredFile file, List<Section> sections) {
         final HashRange range;
         final long offset;
         final long bytes;
-        /** Made when the section is first read for a leader, so that a follower pays nothing for it. */
+        /** Only a copy that looks ids up makes it: with the run, or else when the section is first read. */
         volatile @Nullable RunFilter filter;
 
         Section(HashRange range, long offset, long bytes) {
@@ -36,12 +42,22 @@ record Run(StoredFile file, List<Section> sections) {
         }
     }
 
+    private Run(StoredFile file, List<Section> sections) {
+        this.file = file;
+        this.sections = sections;
+    }
+
+    StoredFile file() {
+        return file;
+    }
+
     static Run write(DayFolder folder, List<Piece> pieces) throws IOException {
         Map<HashRange, List<Effects>> bySlot = new LinkedHashMap<>();
         pieces.forEach(piece ->
                 bySlot.computeIfAbsent(piece.range, _ -> new ArrayList<>()).add(piece.effects));
         List<Section> sections = new ArrayList<>();
         var index = new ByteWriter();
+        boolean isSearched = pieces.stream().anyMatch(Piece::hasFilter);
         try (BlockWriter writer = folder.write(StoredFile.Kind.RUN)) {
             for (var slot : bySlot.entrySet()) {
                 long offset = writer.position();
@@ -49,6 +65,11 @@ record Run(StoredFile file, List<Section> sections) {
                     writer.write(effects.bytes(), effects.offset(), effects.count() * effects.size());
                 }
                 sections.add(new Section(slot.getKey(), offset, writer.position() - offset));
+                if (isSearched) {
+                    var filter = new RunFilter(slot.getValue().stream().mapToLong(Effects::count).sum());
+                    slot.getValue().forEach(filter::add);
+                    sections.getLast().filter = filter;
+                }
                 Ranges.write(slot.getKey(), index);
                 index.writeVarint(writer.position() - offset);
             }
@@ -69,13 +90,7 @@ record Run(StoredFile file, List<Section> sections) {
 
     /** The sections that may hold effects of the range, the earliest first. */
     List<Section> sectionsOf(HashRange range) {
-        List<Section> found = new ArrayList<>(1);
-        for (Section section : sections) {
-            if (Ranges.overlap(section.range, range)) {
-                found.add(section);
-            }
-        }
-        return found;
+        return sectionsBySlot.computeIfAbsent(range, _ -> sections.stream().filter(section -> Ranges.overlap(section.range, range)).toList());
     }
 
     /** About how much it holds of the range. It is zero only if there is nothing. */

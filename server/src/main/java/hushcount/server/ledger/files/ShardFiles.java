@@ -287,7 +287,7 @@ public final class ShardFiles implements AutoCloseable {
 
     private boolean writeDueRun(StoredDay day) throws IOException {
         synchronized (this) {
-            if (day.pendingBytes() < limits.runBytes()) {
+            if (day.pendingBytes() < day.layout().runBytes(limits)) {
                 return false;
             }
         }

@@ -101,7 +101,7 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
         if (image != null) {
             image.file().writeTo(out);
             Ranges.write(image.range(), out);
-            out.writeVarint(image.minute());
+            image.pace().writeTo(out);
         }
         out.writeVarint(slot.idFiles().size());
         slot.idFiles().forEach(ids -> ids.writeTo(out));
@@ -114,7 +114,7 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
                 Ranges.read(in),
                 in.readBoolean()
                         ? new SlotFiles.Image(
-                                StoredFile.readFrom(in, StoredFile.Kind.IMAGE), Ranges.read(in), in.readVarint())
+                                StoredFile.readFrom(in, StoredFile.Kind.IMAGE), Ranges.read(in), Pace.readFrom(in))
                         : null,
                 Stream.generate(() -> IdFile.readFrom(in))
                         .limit(in.readCount())

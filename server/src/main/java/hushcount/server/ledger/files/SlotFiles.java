@@ -14,14 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 record SlotFiles(
         HashRange range, @Nullable Image image, List<IdFile> idFiles, long firstRun, long tailBytes, long generation) {
-    /**
-     * @param range wider than the slot's after a shard's split, until the next checkpoint
-     * @param minute about how far the day had come
-     */
-    record Image(StoredFile file, HashRange range, int minute) {}
+    /** @param range wider than the slot's after a shard's split, until the next checkpoint */
+    record Image(StoredFile file, HashRange range, Pace pace) {}
 
-    int minute() {
-        return image == null ? 0 : image.minute();
+    Pace pace() {
+        return image == null ? Pace.FIRST : image.pace();
     }
 
     long imageBytes() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** One day's slots that are in memory or on their way there. They do not overlap, and may leave gaps. */
 final class DaySlots {
     private static final int BUCKET_BITS = 10;
+    /** Replaying an effect costs several times as much alone as among so many of the same slot. */
+    private static final int EFFECTS_A_REPLAY = 512;
 
     /** A range of listeners and its slot. */
     static final class Held {
@@ -69,6 +71,10 @@ final class DaySlots {
     private long[] lasts = {};
     private final int[] firstInBucket = new int[1 << BUCKET_BITS];
     private int bucketShift;
+    /** For each open slot, the effects that it has yet to replay. It is empty while none has any. */
+    private ByteWriter[] unreplayed = {};
+
+    private int effectBytes;
 
     DaySlots(int day) {
         this.day = day;
@@ -130,26 +136,41 @@ final class DaySlots {
 
     /** Gives each event its slot. The events must lie in a range that this day {@link #covers}. */
     void find(EventColumns events, Slot[] slotOfEvent) {
+        finishReplays();
         for (int event = 0; event < events.size(); event++) {
             slotOfEvent[event] = open[numberOf(events.listenerHashes[event])];
         }
     }
 
-    /** Takes effects to the slots that are open. They are sorted out first, or each slot would have to read them all. */
+    /** Sorts effects out to the slots that are open. Each replays its own once it has many, or before it is next asked. */
     void replay(Effects effects) {
-        if (open.length == 0) {
-            return;
+        if (unreplayed.length < open.length) {
+            unreplayed = new ByteWriter[open.length];
+            Arrays.setAll(unreplayed, _ -> new ByteWriter());
         }
-        ByteWriter[] bySlot = new ByteWriter[open.length];
-        Arrays.setAll(bySlot, _ -> new ByteWriter(effects.count() * effects.size() / open.length));
-        for (int effect = 0; effect < effects.count(); effect++) {
+        effectBytes = effects.size();
+        for (int effect = 0; effect < effects.count() && open.length > 0; effect++) {
             int number = numberOf(effects.listenerHash(effect));
-            bySlot[number].writeRaw(effects.bytes(), effects.offset() + effect * effects.size(), effects.size());
+            unreplayed[number].writeRaw(effects.bytes(), effects.offset() + effect * effectBytes, effectBytes);
+            if (unreplayed[number].size() == EFFECTS_A_REPLAY * effectBytes) {
+                replayInto(number);
+            }
         }
-        for (int number = 0; number < open.length; number++) {
-            ByteWriter own = bySlot[number];
-            open[number].replay(new Effects(own.array(), 0, own.size() / effects.size(), effects.size()));
+    }
+
+    private void finishReplays() {
+        if (unreplayed.length > 0) {
+            for (int number = 0; number < open.length; number++) {
+                replayInto(number);
+            }
+            unreplayed = new ByteWriter[0];
         }
+    }
+
+    private void replayInto(int number) {
+        ByteWriter own = unreplayed[number];
+        open[number].replay(new Effects(own.array(), 0, own.size() / effectBytes, effectBytes));
+        own.clear();
     }
 
     /** That of the open slot which holds the hash. For a hash in a gap it is some other slot's, which skips such effects. */
@@ -162,6 +183,7 @@ final class DaySlots {
     }
 
     private void index() {
+        finishReplays();
         List<Slot> slots = new ArrayList<>();
         for (Held one : all()) {
             if (one.slot != null) {

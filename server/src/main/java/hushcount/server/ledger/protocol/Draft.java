@@ -11,19 +11,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry that a leader is filling as it judges. */
 final class Draft {
+    /** About what fills an entry. */
+    private static final int MOST_EXPECTED_EVENTS = 1 << 15;
+
     /** What the events add to one day. */
     final class Day {
-        final ByteWriter effects = new ByteWriter();
+        final ByteWriter effects;
 
         private final int day;
         private final int effectSize;
-        private final Rows.Writer rows = new Rows.Writer();
+        private final Rows.Writer rows;
         private final IdIndex index = new IdIndex();
         private long bytesAhead;
 
         private Day(int day, int effectSize) {
             this.day = day;
             this.effectSize = effectSize;
+            int events = day == Minutes.day(openMinute) ? expectedEvents : 0;
+            effects = new ByteWriter(events * effectSize);
+            // A row is usually shorter than its effect.
+            rows = new Rows.Writer(events * effectSize);
         }
 
         void addRow(int minute, byte[] key, int offset, int length) {
@@ -48,12 +55,18 @@ final class Draft {
     private final List<Day> days = new ArrayList<>();
     private long roomAhead;
     private int rowBytes;
+    private int expectedEvents;
 
     Draft(Position position, Advance advance, int openMinute, long roomAhead) {
         this.position = position;
         this.advance = advance;
         this.openMinute = openMinute;
         this.roomAhead = roomAhead;
+    }
+
+    /** Sizes the buffers that are yet to be made, so that they need not grow. */
+    void expect(int events) {
+        expectedEvents = Math.min(events, MOST_EXPECTED_EVENTS);
     }
 
     void add(Stamp stamp) {

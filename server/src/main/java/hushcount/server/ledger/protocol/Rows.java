@@ -24,8 +24,12 @@ public record Rows(byte[] bytes, int offset, int length) {
     }
 
     static final class Writer {
-        private final ByteWriter out = new ByteWriter();
+        private final ByteWriter out;
         private int lastMinute = -1;
+
+        Writer(int expectedBytes) {
+            out = new ByteWriter(expectedBytes);
+        }
 
         void add(int minute, byte[] key, int offset, int length) {
             if (minute != lastMinute) {

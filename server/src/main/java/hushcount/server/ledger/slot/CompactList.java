@@ -1,146 +1,133 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.PlayHistory;
-
 /**
- * A heavy listener's plays in about two bytes a key, sorted by short fingerprint. {@link CompactListWriter} makes it.
+ * A heavy listener's plays in about two bytes a key. {@link CompactListWriter} makes it. The first bits of a short fingerprint
+ * pick a <i>bucket</i>, whose words lie together in no order.
  *
  * <pre>
- * list: the audit's account (8), words (2 each), padding,
- *       for each block of 32 words the fingerprint that it starts from (4), padding
- * word: the gap from the fingerprint of the word before (12 bits), above a code (4 bits)
+ * list:      the audit's account (8), words (2 each), directory, padding
+ * word:      the last 12 bits of a short fingerprint, above a code (4 bits)
+ * directory: for each bucket and for the end, how many words later it starts than if all buckets were equally long
  * </pre>
  *
- * The minutes up to the list's reference minute, which its {@link Head} holds, fall into <i>spans</i>, one for each bit that is set in it, and the reference is the
+ * The directory's entries have one byte, or four if any needs more. A list's <i>shape</i> is its count of words, above a bit that
+ * is set if they have four.
+ *
+ * <p>The minutes up to the list's reference minute, which its {@link Head} holds, fall into <i>spans</i>, one for each bit that is set in it, and the reference is the
  * last span by itself. For the reference 600 they are 0-511, 512-575, 576-591, 592-599 and 600. A play's span is all that
  * later charges depend on (see {@link PlayHistory#coarsened}).
  *
- * <p>Codes 0 to 10 are one play in that span. Codes 11 to 14 are two plays in one of the first four spans, as a play and
- * its skip are. Code 15 is no play, and only bridges a long gap. A key with more plays has more words, with gaps of 0.
+ * <p>Codes 0 to 10 are one play in that span. Codes 11 to 15 are two plays in one of the first five spans, as a play and
+ * its skip are. A key with more plays has more words.
  */
 final class CompactList {
-    static final int GAP_BITS = 12;
+    static final int BITS_IN_WORD = 12;
     static final int CODE_BITS = 4;
     static final int CODE_MASK = (1 << CODE_BITS) - 1;
     static final int FIRST_PAIR_CODE = 11;
-    static final int BRIDGE_CODE = 15;
-    static final int LONGEST_GAP = (1 << GAP_BITS) - 1;
-    static final int BLOCK_WORDS = 32;
     static final int WORDS_IN_LONG = 4;
     /** Times a value, it gives that value in each of a long's words. */
     static final long EACH_WORD = 0x0001_0001_0001_0001L;
 
-    private static final int NEIGHBOURS = 2;
-    private static final int SIGN = Integer.SIZE - 1;
+    /** A search compares so many words at once. It may thus read past the list's end, where a region has other parts. */
+    private static final int COMPARED_WORDS = 3 * WORDS_IN_LONG;
+
+    private static final long WORD_BITS_MASK = EACH_WORD * ((1 << BITS_IN_WORD) - 1);
     private static final int WORDS = 8;
 
     private CompactList() {}
 
-    static long bytes(int length) {
-        return Memory.roundUp(blockStart(0, length, blocks(length)), Long.BYTES);
+    static int shape(int words, boolean hasWideDirectory) {
+        return words << 1 | (hasWideDirectory ? 1 : 0);
     }
 
-    static int blocks(int length) {
-        return (length + BLOCK_WORDS - 1) / BLOCK_WORDS;
+    static int words(int shape) {
+        return shape >>> 1;
+    }
+
+    /** @param bits of a short fingerprint, here and below */
+    static int buckets(int bits) {
+        return 1 << (bits - BITS_IN_WORD);
+    }
+
+    static long bytes(int shape, int bits) {
+        return Memory.roundUp(entry(0, shape, buckets(bits) + 1), Long.BYTES);
     }
 
     static long word(long list, int place) {
         return list + WORDS + (long) Character.BYTES * place;
     }
 
-    /** The address of the fingerprint that a block starts from. */
-    static long blockStart(long list, int length, int block) {
-        return Memory.roundUp(word(list, length), Integer.BYTES) + (long) Integer.BYTES * block;
+    /** The address of a bucket's entry in the directory. */
+    static long entry(long list, int shape, int bucket) {
+        return word(list, words(shape)) + ((long) bucket << 2 * (shape & 1));
     }
 
-    /** The span of a minute that is not after the reference. */
-    static int spanOf(int minute, int reference) {
-        return Integer.bitCount(reference >>> (Integer.SIZE - Integer.numberOfLeadingZeros(minute ^ reference)));
+    static int bucketOf(long play, int bits) {
+        return (int) Play.fingerprint(play, bits - BITS_IN_WORD);
     }
 
-    /** Fingerprints are evenly spread, so a key lies in or near this block. */
-    private static int likelyBlock(int length, long play) {
-        return Hashing.below(play, length) / BLOCK_WORDS;
+    static int evenStart(int words, int bits, int bucket) {
+        return (int) (((long) words * bucket) >>> (bits - BITS_IN_WORD));
     }
 
-    /** Lists the lines that {@link #findBlock} will read. */
-    static void listBlockStarts(long list, int length, long play, Lines lines) {
-        int first = Math.max(0, likelyBlock(length, play) - NEIGHBOURS);
-        lines.add(blockStart(list, length, first));
-        lines.add(blockStart(list, length, first + 2 * NEIGHBOURS));
+    /** The place of a bucket's first word. */
+    static int start(long list, int shape, int bits, int bucket) {
+        long entry = entry(list, shape, bucket);
+        return evenStart(words(shape), bits, bucket) + ((shape & 1) == 0 ? Memory.getByte(entry) : Memory.getInt(entry));
     }
 
-    /** The block in which a fingerprint's words begin, if it has any. */
-    static int findBlock(long list, int length, long play, int bits) {
-        int wanted = (int) Play.fingerprint(play, bits);
-        int last = blocks(length) - 1;
-        int likely = likelyBlock(length, play);
-        // Counting among the likely block's neighbours needs no branch, and seldom leaves work for the loops.
-        int first = Math.max(0, likely - NEIGHBOURS);
-        int block = first;
-        for (int step = 1; step <= 2 * NEIGHBOURS; step++) {
-            block += (Memory.getInt(blockStart(list, length, Math.min(last, first + step))) - wanted) >>> SIGN;
-        }
-        block = Math.min(block, last);
-        while (Memory.getInt(blockStart(list, length, block)) >= wanted && block > 0) {
-            block--;
-        }
-        while (block < last && Memory.getInt(blockStart(list, length, block + 1)) < wanted) {
-            block++;
-        }
-        return block;
+    /** Lists the words that a search will read, once the directory has been fetched. */
+    static void listWords(long list, int shape, int bits, long play, Lines lines) {
+        int start = start(list, shape, bits, bucketOf(play, bits));
+        lines.add(word(list, start));
+        lines.add(word(list, start + COMPARED_WORDS - 1));
     }
 
     /** Adds the plays that have the key's short fingerprint, each at the last minute of its span. */
-    static void collect(long list, int length, int reference, long play, int bits, PlayHistory history) {
-        int block = findBlock(list, length, play, bits);
-        int distance = (int) Play.fingerprint(play, bits) - Memory.getInt(blockStart(list, length, block));
-        long at = word(list, block * BLOCK_WORDS);
-        // Skips the words below the key, four at a time and without a branch. What it reads past the last word can only
-        // take it past the end.
-        int sum = 0;
-        int skipped = 0;
-        int longs = 0;
-        for (int step = 0; step < BLOCK_WORDS / WORDS_IN_LONG; step++) {
-            int gaps = sumOfGaps(at + (long) Long.BYTES * step);
-            sum += gaps;
-            int isBelow = (sum - distance) >> SIGN;
-            skipped += gaps & isBelow;
-            longs -= isBelow;
-        }
-        distance -= skipped;
-        at += (long) Long.BYTES * longs;
-        for (long end = word(list, length); at < end; at += Character.BYTES) {
-            int word = Memory.getChar(at);
-            distance -= word >>> CODE_BITS;
-            if (distance < 0) {
-                return;
+    static void collect(long list, int shape, int reference, long play, int bits, PlayHistory history) {
+        int bucket = bucketOf(play, bits);
+        int from = start(list, shape, bits, bucket);
+        int to = start(list, shape, bits, bucket + 1);
+        collectBetween(word(list, from), word(list, to), (int) Play.fingerprint(play, bits), reference, history);
+    }
+
+    /** The same for one bucket's words, which lie between two addresses. */
+    static void collectBetween(long from, long to, int fingerprint, int reference, PlayHistory history) {
+        long wanted = EACH_WORD * (fingerprint & ((1 << BITS_IN_WORD) - 1));
+        long at = from;
+        do {
+            long matches = matches(at, wanted)
+                    | matches(at + Long.BYTES, wanted) << 1
+                    | matches(at + 2 * Long.BYTES, wanted) << 2;
+            for (; matches != 0; matches &= matches - 1) {
+                int bit = Long.numberOfTrailingZeros(matches);
+                long word = at + (long) Long.BYTES * (bit % Character.SIZE) + (long) Character.BYTES * (bit / Character.SIZE);
+                if (word < to) {
+                    addPlays(Memory.getChar(word) & CODE_MASK, reference, history);
+                }
             }
-            if (distance == 0) {
-                addPlays(word & CODE_MASK, reference, history);
-            }
-        }
+            at += Character.BYTES * COMPARED_WORDS;
+        } while (at < to);
     }
 
-    /** Of the four words at an address. */
-    static int sumOfGaps(long address) {
-        long gaps = (Memory.getLong(address) >>> CODE_BITS) & (EACH_WORD * LONGEST_GAP);
-        return (int) ((gaps * EACH_WORD) >>> (Long.SIZE - Character.SIZE));
+    /** Of the four words at an address, sets the lowest bit of each that has the wanted bits of a fingerprint. */
+    private static long matches(long address, long wanted) {
+        long differences = ((Memory.getLong(address) >>> CODE_BITS) ^ wanted) & WORD_BITS_MASK;
+        return (~(differences + WORD_BITS_MASK) >>> BITS_IN_WORD) & EACH_WORD;
     }
 
-    static void addPlays(int code, int reference, PlayHistory history) {
-        if (code < FIRST_PAIR_CODE) {
-            history.add(lastMinuteOf(code, reference));
-        } else if (code != BRIDGE_CODE) {
-            int minute = lastMinuteOf(code - FIRST_PAIR_CODE, reference);
-            history.add(minute);
-            history.add(minute);
-        }
+    private static void addPlays(int code, int reference, PlayHistory history) {
+        int isPair = (FIRST_PAIR_CODE - 1 - code) >>> (Integer.SIZE - 1);
+        history.addOneOrTwo(lastMinuteOf(code - isPair * FIRST_PAIR_CODE, reference), 1 + isPair);
     }
 
-    /** Span s ends just before the minute that has only the reference's s + 1 highest bits set. */
+    /**
+     * Span s ends just before the minute that has only the reference's s + 1 highest bits set. Counting in half minutes gives the
+     * reference one more bit, and so makes this true of the last span too.
+     */
     private static int lastMinuteOf(int span, int reference) {
-        int lowerBits = Integer.bitCount(reference) - 1 - span;
-        return lowerBits < 0 ? reference : Integer.expand(-1 << lowerBits, reference) - 1;
+        return (Integer.expand(-1 << (Integer.bitCount(reference) - span), reference << 1 | 1) - 1) >> 1;
     }
 }

@@ -1,46 +1,41 @@
 package hushcount.server.ledger.slot;
 
-import static hushcount.server.ledger.slot.CompactList.BLOCK_WORDS;
-import static hushcount.server.ledger.slot.CompactList.BRIDGE_CODE;
+import java.util.Arrays;
+import hushcount.privacy.PlayHistory;
+import static hushcount.server.ledger.slot.CompactList.BITS_IN_WORD;
 import static hushcount.server.ledger.slot.CompactList.CODE_BITS;
 import static hushcount.server.ledger.slot.CompactList.CODE_MASK;
+import static hushcount.server.ledger.slot.CompactList.EACH_WORD;
 import static hushcount.server.ledger.slot.CompactList.FIRST_PAIR_CODE;
-import static hushcount.server.ledger.slot.CompactList.LONGEST_GAP;
-import static hushcount.server.ledger.slot.CompactList.WORDS_IN_LONG;
 
-import hushcount.privacy.PlayHistory;
-
-/** Writes one {@link CompactList} after another. */
+/** Writes one {@link CompactList} after another. It may write up to 8 bytes past a list's end. */
 final class CompactListWriter {
-    private static final int SPANS_WITH_PAIRS = BRIDGE_CODE - FIRST_PAIR_CODE;
+    private static final int SPANS_WITH_PAIRS = CODE_MASK + 1 - FIRST_PAIR_CODE;
 
+    private final int bits;
     private final PlayHistory history = new PlayHistory();
     private final int[] playsInSpan = new int[FIRST_PAIR_CODE];
-    /** Four bits for each code of the old list: the code for the same plays under the new reference. */
-    private long agedCodes;
+    /** At first the words that each bucket has gained, in the entry after its own. In the end, where each bucket starts. */
+    private final int[] starts;
 
+    private long list;
     private int reference;
-    /** The address of the next word, and the fingerprint of the last one that was written. */
+    /** The address of the next word. */
     private long out;
 
-    private int writtenFingerprint;
-    /** The same for the old list. */
-    private long in;
-
-    private int readFingerprint;
-
-    /** The most bytes that one list's bridges can take, with their share of the blocks' starts. */
-    static long mostBridgeBytes(int bits) {
-        return CompactList.bytes((1 << bits) / LONGEST_GAP + 1);
+    /** @param bits of a short fingerprint */
+    CompactListWriter(int bits) {
+        this.bits = bits;
+        starts = new int[CompactList.buckets(bits) + 1];
     }
 
-    /** Turns an exact list into a compact one at the same address, and returns the new length. */
-    int convert(long list, int length, int bits, int newReference) {
+    /** Turns an exact list into a compact one at the same address, and returns its shape. */
+    int convert(long exact, int length, int newReference) {
         long[] plays = new long[length];
         for (int place = 0; place < length; place++) {
-            plays[place] = ExactList.play(list, place);
+            plays[place] = ExactList.play(exact, place);
         }
-        begin(list, newReference);
+        begin(exact, newReference);
         for (int place = 0; place < length; ) {
             long fingerprint = Play.fingerprint(plays[place], bits);
             history.clear();
@@ -49,81 +44,90 @@ final class CompactListWriter {
             }
             writeKey((int) fingerprint);
         }
-        return finish(list);
+        sumGains();
+        return finish();
     }
 
-    /**
-     * Writes a list's plays and new ones as another list, and tells the new plays what came before each. Returns the
-     * new length.
-     */
-    int merge(long old, int oldLength, int oldReference, NewPlays news, long list, int newReference) {
-        begin(list, newReference);
-        ageCodes(CompactList.spanOf(oldReference, newReference));
-        in = CompactList.word(old, 0);
-        readFingerprint = 0;
-        long end = CompactList.word(old, oldLength);
+    /** Writes a list's plays and new ones as another list, and tells the new plays what came before each. Returns its shape. */
+    int merge(long old, int oldShape, int oldReference, NewPlays news, long target, int newReference) {
+        begin(target, newReference);
+        int lastSpan = spanOf(oldReference);
+        int copied = 0;
         for (int next = 0; next < news.count(); ) {
             int fingerprint = (int) news.fingerprint(next);
-            copyBelow(fingerprint, end);
-            readKey(fingerprint, end, oldReference);
+            int bucket = fingerprint >>> BITS_IN_WORD;
+            int oldEnd = CompactList.start(old, oldShape, bits, bucket + 1);
+            copyAged(CompactList.word(old, copied), oldEnd - copied, lastSpan);
+            copied = oldEnd;
+            int oldStart = CompactList.start(old, oldShape, bits, bucket);
+            // The audit needs the spans as they were before any of the new plays.
+            history.clear();
+            CompactList.collectBetween(CompactList.word(old, oldStart), CompactList.word(old, oldEnd), fingerprint, oldReference, history);
+            if (history.plays() > 0) {
+                takeBackKey(fingerprint, out - (long) Character.BYTES * (oldEnd - oldStart + starts[bucket + 1]));
+            }
             next = news.takeKey(next, history);
             writeKey(fingerprint);
         }
-        copyBelow(Integer.MAX_VALUE, end);
-        return finish(list);
+        copyAged(CompactList.word(old, copied), CompactList.words(oldShape) - copied, lastSpan);
+        sumGains();
+        addOldStarts(old, oldShape);
+        return finish();
     }
 
-    private void begin(long list, int newReference) {
+    private void begin(long target, int newReference) {
+        list = target;
         reference = newReference;
-        out = CompactList.word(list, 0);
-        writtenFingerprint = 0;
+        out = CompactList.word(target, 0);
+        Arrays.fill(starts, 0);
     }
 
-    /** The old spans before the one that holds the old reference stay as they are, and the others join that one. */
-    private void ageCodes(int lastSpan) {
-        agedCodes = 0;
-        for (int code = 0; code < BRIDGE_CODE; code++) {
-            int first = code < FIRST_PAIR_CODE ? 0 : FIRST_PAIR_CODE;
-            agedCodes |= (long) Math.min(code, first + lastSpan) << (CODE_BITS * code);
-        }
+    /** The span of a minute that is not after the reference. */
+    private int spanOf(int minute) {
+        return Integer.bitCount(reference >>> (Integer.SIZE - Integer.numberOfLeadingZeros(minute ^ reference)));
     }
 
-    /** Leaves out the old bridges, since new keys may have made them needless. */
-    private void copyBelow(int bound, long end) {
-        // The loop runs on local copies, which the JIT can keep in registers.
-        long from = in;
+    private void copyAged(long from, int words, int lastSpan) {
         long to = out;
-        int read = readFingerprint;
-        int written = writtenFingerprint;
-        for (; from < end; from += Character.BYTES) {
-            int word = Memory.getChar(from);
-            if (read + (word >>> CODE_BITS) >= bound) {
-                break;
-            }
-            read += word >>> CODE_BITS;
-            if ((word & CODE_MASK) != BRIDGE_CODE) {
-                to = writeWord(to, read - written, (int) (agedCodes >>> (CODE_BITS * (word & CODE_MASK))) & CODE_MASK);
-                written = read;
-            }
+        long bytes = (long) Character.BYTES * words;
+        for (long done = 0; done < bytes; done += Long.BYTES) {
+            Memory.putLong(to + done, aged(Memory.getLong(from + done), lastSpan));
         }
-        in = from;
-        out = to;
-        readFingerprint = read;
-        writtenFingerprint = written;
+        out = to + bytes;
     }
 
-    private void readKey(int fingerprint, long end, int oldReference) {
-        history.clear();
-        for (; in < end && readFingerprint + (Memory.getChar(in) >>> CODE_BITS) == fingerprint; in += Character.BYTES) {
-            readFingerprint = fingerprint;
-            CompactList.addPlays(Memory.getChar(in) & CODE_MASK, oldReference, history);
+    /**
+     * Four words under the new reference. The old spans before the one that holds the old reference stay as they are, and the
+     * others join that one. So each code falls to that span's, for one play or for two, if it is higher.
+     */
+    private static long aged(long words, int lastSpan) {
+        long codes = words & (EACH_WORD * CODE_MASK);
+        long arePairs = ((codes + EACH_WORD * SPANS_WITH_PAIRS) >>> CODE_BITS) & EACH_WORD;
+        // Bit 8 of a word stays set unless the subtraction borrows it.
+        long excess = codes + EACH_WORD * ((1 << Byte.SIZE) - lastSpan) - arePairs * FIRST_PAIR_CODE;
+        return words - (excess & (((excess >>> Byte.SIZE) & EACH_WORD) * CODE_MASK));
+    }
+
+    /** Removes a key's words from the last bucket that was written, which starts at that address. */
+    private void takeBackKey(int fingerprint, long bucketStart) {
+        long kept = bucketStart;
+        for (long at = bucketStart; at < out; at += Character.BYTES) {
+            int word = Memory.getChar(at);
+            Memory.putChar(kept, word);
+            kept += (long) Character.BYTES * Integer.signum((word ^ wordOf(fingerprint, 0)) >>> CODE_BITS);
         }
+        starts[(fingerprint >>> BITS_IN_WORD) + 1] -= (int) (out - kept) / Character.BYTES;
+        out = kept;
     }
 
     private void writeKey(int fingerprint) {
+        if (history.plays() == 1) {
+            writeWord(fingerprint, spanOf(history.minute(0)));
+            return;
+        }
         int spans = 0;
         for (int play = 0; play < history.plays(); play++) {
-            int span = CompactList.spanOf(history.minute(play), reference);
+            int span = spanOf(history.minute(play));
             playsInSpan[span]++;
             spans |= 1 << span;
         }
@@ -131,38 +135,51 @@ final class CompactListWriter {
             int span = Integer.numberOfTrailingZeros(spans);
             for (int left = playsInSpan[span]; left > 0; ) {
                 boolean pair = left > 1 && span < SPANS_WITH_PAIRS;
-                out = writeWord(out, fingerprint - writtenFingerprint, pair ? FIRST_PAIR_CODE + span : span);
-                writtenFingerprint = fingerprint;
+                writeWord(fingerprint, pair ? FIRST_PAIR_CODE + span : span);
                 left -= pair ? 2 : 1;
             }
             playsInSpan[span] = 0;
         }
     }
 
-    /** Returns the address of the next word. */
-    private static long writeWord(long address, int wholeGap, int code) {
-        long at = address;
-        int gap = wholeGap;
-        for (; gap > LONGEST_GAP; gap -= LONGEST_GAP, at += Character.BYTES) {
-            Memory.putChar(at, LONGEST_GAP << CODE_BITS | BRIDGE_CODE);
-        }
-        Memory.putChar(at, gap << CODE_BITS | code);
-        return at + Character.BYTES;
+    private void writeWord(int fingerprint, int code) {
+        Memory.putChar(out, wordOf(fingerprint, code));
+        out += Character.BYTES;
+        starts[(fingerprint >>> BITS_IN_WORD) + 1]++;
     }
 
-    private int finish(long list) {
-        int length = (int) ((out - CompactList.word(list, 0)) / Character.BYTES);
-        // Padding is zero, so that equal lists have equal bytes.
-        Memory.putChar(out, 0);
-        Memory.putInt(list + CompactList.bytes(length) - Integer.BYTES, 0);
-        for (int block = 0, fingerprint = 0; block < CompactList.blocks(length); block++) {
-            for (int place = Math.max(0, block - 1) * BLOCK_WORDS;
-                    place < block * BLOCK_WORDS;
-                    place += WORDS_IN_LONG) {
-                fingerprint += CompactList.sumOfGaps(CompactList.word(list, place));
-            }
-            Memory.putInt(CompactList.blockStart(list, length, block), fingerprint);
+    private static int wordOf(int fingerprint, int code) {
+        return (char) (fingerprint << CODE_BITS | code);
+    }
+
+    private void sumGains() {
+        for (int bucket = 0, sum = 0; bucket < starts.length; bucket++) {
+            sum += starts[bucket];
+            starts[bucket] = sum;
         }
-        return length;
+    }
+
+    private void addOldStarts(long old, int oldShape) {
+        for (int bucket = 0; bucket < starts.length; bucket++) {
+            starts[bucket] += CompactList.start(old, oldShape, bits, bucket);
+        }
+    }
+
+    /** Writes the directory, and returns the list's shape. */
+    private int finish() {
+        int words = starts[starts.length - 1];
+        int overflow = 0;
+        for (int bucket = 0; bucket < starts.length; bucket++) {
+            int entry = starts[bucket] - CompactList.evenStart(words, bits, bucket);
+            Memory.putByte(out + bucket, entry);
+            overflow |= entry ^ (byte) entry;
+        }
+        int shape = CompactList.shape(words, overflow != 0);
+        for (int bucket = 0; overflow != 0 && bucket < starts.length; bucket++) {
+            Memory.putInt(CompactList.entry(list, shape, bucket), starts[bucket] - CompactList.evenStart(words, bits, bucket));
+        }
+        // Padding is zero, so that equal lists have equal bytes.
+        Memory.putLong(CompactList.entry(list, shape, starts.length), 0);
+        return shape;
     }
 }

@@ -7,10 +7,12 @@ package hushcount.server.ledger.slot;
  * head:    listener hash (8), listener tag (4), accounts, and on a day with rollups an origin (8) for each account
  * account: cap state (8),
  *          the list's offset in units of 8 bytes, above a bit that is set if it is a {@link CompactList} (4),
- *          the list's length (4), its reference minute (2), the latest minute of any counted play (2)
+ *          figures (8)
+ * figures, low bits first: the latest minute of any counted play (11), the list's reference minute (11),
+ *          the list's size (22), the count of all counted plays (20)
  * </pre>
  *
- * A list holds the plays from before the slot was last repacked. An account without any has the length 0. An origin is
+ * A list holds the plays from before the slot was last repacked. An account without any has the size 0. An origin is
  * the key hash of the listener's first effect; {@link FieldHasher} says what it is for.
  */
 final class Head {
@@ -18,9 +20,10 @@ final class Head {
     private static final int ACCOUNTS = 12;
     private static final int ACCOUNT_BYTES = 20;
     private static final int LIST = 8;
-    private static final int LENGTH = 12;
-    private static final int REFERENCE = 16;
-    private static final int LATEST = 18;
+    private static final int FIGURES = 12;
+    private static final int REFERENCE_SHIFT = Play.MINUTE_BITS;
+    private static final int SIZE_SHIFT = 2 * Play.MINUTE_BITS;
+    private static final int PLAYS_SHIFT = 44;
 
     private Head() {}
 
@@ -35,8 +38,8 @@ final class Head {
         for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
             long account = account(head, keyIndex);
             setCapState(account, 0);
-            Memory.putLong(account + LIST, 0);
-            Memory.putInt(account + REFERENCE, 0);
+            Memory.putInt(account + LIST, 0);
+            Memory.putLong(account + FIGURES, 0);
             if (plays.length > 1) {
                 Memory.putLong(account(head, plays.length) + (long) Long.BYTES * keyIndex, plays[keyIndex]);
             }
@@ -82,25 +85,25 @@ final class Head {
         return (Memory.getInt(account + LIST) & 1) != 0;
     }
 
-    /** In plays for an exact list, and in words for a compact one. */
-    static int listLength(long account) {
-        return Memory.getInt(account + LENGTH);
+    /** An exact list's count of plays, or a compact one's shape. */
+    static int listSize(long account) {
+        return (int) (figures(account) >>> SIZE_SHIFT) & ((1 << (PLAYS_SHIFT - SIZE_SHIFT)) - 1);
     }
 
-    static long listBytes(long account) {
-        return hasCompactList(account) ? CompactList.bytes(listLength(account)) : ExactList.bytes(listLength(account));
+    static long listBytes(long account, Precision precision) {
+        return hasCompactList(account) ? CompactList.bytes(listSize(account), precision.heavyBits()) : ExactList.bytes(listSize(account));
     }
 
     /** The latest minute that the list holds. */
     static int reference(long account) {
-        return Memory.getChar(account + REFERENCE);
+        return (int) (figures(account) >>> REFERENCE_SHIFT) & Play.MINUTE_MASK;
     }
 
     /** For a list that holds all of the account's plays. */
-    static void setList(long account, long offset, boolean compact, int length) {
+    static void setList(long account, long offset, boolean compact, int size) {
         Memory.putInt(account + LIST, Math.toIntExact(offset / Long.BYTES) << 1 | (compact ? 1 : 0));
-        Memory.putInt(account + LENGTH, length);
-        Memory.putChar(account + REFERENCE, latestMinute(account));
+        long latest = latestMinute(account);
+        Memory.putLong(account + FIGURES, (long) plays(account) << PLAYS_SHIFT | (long) size << SIZE_SHIFT | latest << REFERENCE_SHIFT | latest);
     }
 
     static void moveList(long account, long offset) {
@@ -108,10 +111,18 @@ final class Head {
     }
 
     static int latestMinute(long account) {
-        return Memory.getChar(account + LATEST);
+        return (int) figures(account) & Play.MINUTE_MASK;
+    }
+
+    static int plays(long account) {
+        return (int) (figures(account) >>> PLAYS_SHIFT);
     }
 
     static void notePlay(long account, int minute) {
-        Memory.putChar(account + LATEST, Math.max(latestMinute(account), minute));
+        Memory.putLong(account + FIGURES, figures(account) + (1L << PLAYS_SHIFT) + Math.max(0, minute - latestMinute(account)));
+    }
+
+    private static long figures(long account) {
+        return Memory.getLong(account + FIGURES);
     }
 }

@@ -139,9 +139,14 @@ final class IdFilter {
 
     private static boolean has(long line, long hash) {
         long bits = bits(hash);
+        return hasHalf(line, bits) && hasHalf(line + Memory.LINE_BYTES / 2, bits >>> (WORDS / 2 * BITS_TO_PICK_BIT));
+    }
+
+    /** Nearly every new id fails in the first half of its line. */
+    private static boolean hasHalf(long address, long bits) {
         long all = 1;
-        for (int word = 0; word < WORDS; word++, bits >>>= BITS_TO_PICK_BIT) {
-            all &= Memory.getLong(line + (long) Long.BYTES * word) >>> bits;
+        for (int word = 0; word < WORDS / 2; word++) {
+            all &= Memory.getLong(address + (long) Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word));
         }
         return all != 0;
     }

@@ -26,6 +26,10 @@ final class Memory {
         return ALL.get(ValueLayout.JAVA_BYTE, address & ADDRESS_MASK);
     }
 
+    static void putByte(long address, int value) {
+        ALL.set(ValueLayout.JAVA_BYTE, address & ADDRESS_MASK, (byte) value);
+    }
+
     static int getChar(long address) {
         return ALL.get(CHAR, address & ADDRESS_MASK);
     }

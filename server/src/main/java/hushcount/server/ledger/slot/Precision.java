@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * How well a slot remembers listeners' plays of the main key or of one rollup. It decides verdicts, so a change needs a
  * new version of the cap rule.
  *
- * <p>A listener is <i>light</i> until it has spent {@code lightPoints}. It is judged by whole fingerprints and exact
+ * <p>A listener is <i>light</i> until more than {@code lightPlays} have counted. It is judged by whole fingerprints and exact
  * minutes. After that it is <i>heavy</i>, and is judged by the first bits of each fingerprint, and by minutes that are
  * {@linkplain hushcount.privacy.PlayHistory#coarsened coarsened} towards its latest play's. Both only raise charges.
  *
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  *
  * @param heavyBits the length of a heavy listener's fingerprints
  */
-record Precision(int heavyBits, int lightPoints) {
+record Precision(int heavyBits, int lightPlays) {
     private static final int LEAST_BITS = 20;
 
     /** There are 2⁶ times as many fingerprints as points. A collision then costs a point or two. */
@@ -41,21 +41,17 @@ record Precision(int heavyBits, int lightPoints) {
 
     private static Precision of(Caps caps) {
         if (caps.points() <= Caps.MOST_EXACT_POINTS) {
-            return new Precision(Play.FINGERPRINT_BITS, Caps.MAX_POINTS);
+            return new Precision(Play.FINGERPRINT_BITS, Integer.MAX_VALUE);
         }
         int bitsOfPoints = Integer.SIZE - Integer.numberOfLeadingZeros(caps.points() - 1);
         int bits =
                 Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
-        // With fewer plays than this, a compact list would consist mostly of steps between them.
-        return new Precision(bits, 1 << (bits - CompactList.GAP_BITS));
+        // With fewer plays than buckets, a compact list would consist largely of its directory.
+        return new Precision(bits, CompactList.buckets(bits));
     }
 
-    boolean isHeavy(long capState) {
-        return CapRule.hasSpentOver(capState, lightPoints);
-    }
-
-    /** Whether a list of so many plays may be compact, and is then smaller than an exact one. */
-    boolean suitsCompactList(long capState, int plays) {
-        return isHeavy(capState) && plays >= lightPoints / 2;
+    /** @param account its address in a {@link Head} */
+    boolean isHeavy(long account) {
+        return Head.plays(account) > lightPlays;
     }
 }

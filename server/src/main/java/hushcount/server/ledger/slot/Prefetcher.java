@@ -38,7 +38,7 @@ final class Prefetcher {
             listIndexesAndLists(keyIndex);
             lines.fetch();
             listRecentPlays();
-            listBlocks(keyIndex);
+            listWords(keyIndex);
             lines.fetch();
         }
     }
@@ -90,15 +90,15 @@ final class Prefetcher {
         for (int at = 0; at < count; at++) {
             long account = account(at, keyIndex);
             long list = regions[at].list(account);
-            int length = Head.listLength(account);
+            int size = Head.listSize(account);
             lines.add(regions[at].playIndex.home(hashes[at]));
             if (Head.hasCompactList(account)) {
-                CompactList.listBlockStarts(list, length, plays[at], lines);
+                lines.add(CompactList.entry(list, size, CompactList.bucketOf(plays[at], precisions[keyIndex].heavyBits())));
             } else {
-                int place = ExactList.likelyPlace(length, plays[at]);
+                int place = ExactList.likelyPlace(size, plays[at]);
                 lines.add(ExactList.address(list, Math.max(0, place - EXACT_REACH)));
                 lines.add(ExactList.address(list, place));
-                lines.add(ExactList.address(list, Math.min(length, place + EXACT_REACH)));
+                lines.add(ExactList.address(list, Math.min(size, place + EXACT_REACH)));
             }
         }
     }
@@ -109,15 +109,11 @@ final class Prefetcher {
         }
     }
 
-    private void listBlocks(int keyIndex) {
+    private void listWords(int keyIndex) {
         for (int at = 0; at < count; at++) {
             long account = account(at, keyIndex);
             if (Head.hasCompactList(account)) {
-                long list = regions[at].list(account);
-                int block = CompactList.findBlock(
-                        list, Head.listLength(account), plays[at], precisions[keyIndex].heavyBits());
-                lines.add(CompactList.word(list, block * CompactList.BLOCK_WORDS));
-                lines.add(CompactList.word(list, (block + 1) * CompactList.BLOCK_WORDS - 1));
+                CompactList.listWords(regions[at].list(account), Head.listSize(account), precisions[keyIndex].heavyBits(), plays[at], lines);
             }
         }
     }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.Parameters;
 import hushcount.privacy.PlayHistory;
 
 /**
@@ -37,8 +38,8 @@ final class RecentPlays {
 
     /** It uses no more of the fingerprint than a heavy listener is judged by. */
     static long indexHash(int listener, long play, Precision precision) {
-        return Hashing.mix(
-                (long) listener << Byte.SIZE | Play.keyIndex(play), Play.fingerprint(play, precision.heavyBits()));
+        long account = (long) listener * Parameters.MAX_KEYS + Play.keyIndex(play);
+        return Hashing.spreadUpwards((account << Integer.SIZE) + Play.fingerprint(play, precision.heavyBits()));
     }
 
     /** Enters the plays that the index lacks. The region may move. */
@@ -59,7 +60,7 @@ final class RecentPlays {
     /** Each growth enters all plays again, so the index takes just two steps to a little more than is expected. */
     private static int nextRoom(int plays, int expected) {
         int ample = expected + expected / 8;
-        return plays < ample / 2 ? ample / 2 : plays < ample ? ample : Math.max(LEAST_ROOM, plays + plays / 2);
+        return plays < ample / 2 ? ample / 2 : plays < ample ? ample : Math.max(LEAST_ROOM, 2 * plays);
     }
 
     private static long indexHash(Region region, int number, Precision[] precisions) {

@@ -17,8 +17,11 @@ import java.lang.foreign.MemorySegment;
 final class Region implements AutoCloseable {
     static final int HEADER_BYTES = 2 * Memory.LINE_BYTES;
 
+    /** More than a slot grows by between two checkpoints, since moving it costs a copy and fresh pages. */
+    private static final int RESERVED_GROWTH = 5;
+
     private static final int LEAST_RESERVE_BYTES = 1 << 16;
-    private static final int LARGE_BYTES = 4 * HugePages.BYTES;
+    private static final int LARGE_BYTES = 2 * HugePages.BYTES;
     private static final int PAGE_BYTES = 4096;
 
     final int keys;
@@ -71,7 +74,7 @@ final class Region implements AutoCloseable {
 
     /** @param usedBytes how many are sure to be used, so that huge pages waste little on them */
     static HugePages reserve(long mostBytes, long usedBytes) {
-        return new HugePages(2 * mostBytes + LEAST_RESERVE_BYTES, advisedBytes(usedBytes));
+        return new HugePages(RESERVED_GROWTH * mostBytes + LEAST_RESERVE_BYTES, advisedBytes(usedBytes));
     }
 
     /** A large region also grows by huge pages, since the faults of small ones cost more than filling them does. */

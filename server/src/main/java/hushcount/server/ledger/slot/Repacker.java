@@ -1,5 +1,7 @@
 package hushcount.server.ledger.slot;
 
+import java.util.HashMap;
+import java.util.Map;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapAudit;
 import hushcount.privacy.PlayHistory;
@@ -21,7 +23,8 @@ final class Repacker {
     private final Precision[] precisions;
     private final NewPlays[] newPlays;
     private final PlayHistory history = new PlayHistory();
-    private final CompactListWriter writer = new CompactListWriter();
+    /** By the bits of their fingerprints. A day with small caps needs none. */
+    private final Map<Integer, CompactListWriter> writers = new HashMap<>();
 
     /** The numbers of the listeners to keep. */
     private final int[] kept;
@@ -106,9 +109,9 @@ final class Repacker {
                 long account = Head.account(from.head(listener), keyIndex);
                 int number = listener * from.keys + keyIndex;
                 int added = starts[number + 1] - starts[number];
-                bytes += Head.listBytes(account) + (added == 0 ? 0 : LIST_OVERHEAD_BYTES + (long) Long.BYTES * added);
-                if (added > 0 && Head.hasCompactList(account)) {
-                    bytes += CompactListWriter.mostBridgeBytes(precisions[keyIndex].heavyBits());
+                bytes += Head.listBytes(account, precisions[keyIndex]) + (added == 0 ? 0 : LIST_OVERHEAD_BYTES + (long) Long.BYTES * added);
+                if (added > 0 && precisions[keyIndex].isHeavy(account)) {
+                    bytes += CompactList.bytes(CompactList.shape(0, true), precisions[keyIndex].heavyBits());
                 }
             }
         }
@@ -138,13 +141,13 @@ final class Repacker {
         for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
             long account = Head.account(head, keyIndex);
             if (starts[firstAccount + keyIndex] == starts[firstAccount + keyIndex + 1]) {
-                Memory.copy(from.list(account), to.lists + to.listBytes, Head.listBytes(account));
+                Memory.copy(from.list(account), to.lists + to.listBytes, Head.listBytes(account, precisions[keyIndex]));
                 Head.moveList(account, to.listBytes);
             } else {
                 merge(account, keyIndex, firstAccount + keyIndex, to);
             }
             if (!shareEqualList(head, keyIndex, to)) {
-                to.listBytes += Head.listBytes(account);
+                to.listBytes += Head.listBytes(account, precisions[keyIndex]);
             }
         }
     }
@@ -157,7 +160,7 @@ final class Repacker {
         for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
             long account = Head.account(head, keyIndex);
             long offset = Head.listOffset(account);
-            if (Head.listLength(account) == 0) {
+            if (Head.listSize(account) == 0) {
                 Head.moveList(account, 0);
                 continue;
             }
@@ -166,7 +169,7 @@ final class Repacker {
                 stretchStart = offset;
             }
             // A list that two accounts share is in the stretch already.
-            stretchEnd = Math.max(stretchEnd, offset + Head.listBytes(account));
+            stretchEnd = Math.max(stretchEnd, offset + Head.listBytes(account, precisions[keyIndex]));
             Head.moveList(account, to.listBytes + offset - stretchStart);
         }
     }
@@ -180,12 +183,12 @@ final class Repacker {
     }
 
     /** Points an account at an earlier one's list if that has the same bytes as its own, and says whether it did. */
-    private static boolean shareEqualList(long head, int keyIndex, Region to) {
+    private boolean shareEqualList(long head, int keyIndex, Region to) {
         long account = Head.account(head, keyIndex);
         for (int earlier = 0; earlier < keyIndex; earlier++) {
             long other = Head.account(head, earlier);
-            if (Head.listBytes(other) == Head.listBytes(account)
-                    && Memory.areEqual(to.list(other), to.list(account), Head.listBytes(account))) {
+            if (Head.listBytes(other, precisions[earlier]) == Head.listBytes(account, precisions[keyIndex])
+                    && Memory.areEqual(to.list(other), to.list(account), Head.listBytes(account, precisions[keyIndex]))) {
                 Head.moveList(account, Head.listOffset(other));
                 return true;
             }
@@ -198,24 +201,28 @@ final class Repacker {
         NewPlays news = newPlays[keyIndex];
         long old = from.list(account);
         long list = to.lists + to.listBytes;
-        int oldLength = Head.listLength(account);
+        int oldSize = Head.listSize(account);
         boolean compact = Head.hasCompactList(account);
         news.load(plays, starts[number], starts[number + 1], compact ? precision.heavyBits() : Play.FINGERPRINT_BITS);
-        int length = oldLength + news.count();
+        int size = oldSize + news.count();
         if (compact) {
-            length = writer.merge(old, oldLength, Head.reference(account), news, list, Head.latestMinute(account));
+            size = writerFor(precision).merge(old, oldSize, Head.reference(account), news, list, Head.latestMinute(account));
         } else {
-            ExactList.merge(old, oldLength, news, history, list);
+            ExactList.merge(old, oldSize, news, history, list);
         }
-        long audited = news.charge(oldLength == 0 ? 0 : Memory.getLong(old));
+        long audited = news.charge(oldSize == 0 ? 0 : Memory.getLong(old));
         if (!CapAudit.isCoveredBy(audited, Head.capState(account))) {
             throw new AuditException("the ledger's log charges a listener less than its events cost");
         }
         Memory.putLong(list, audited);
-        if (!compact && precision.suitsCompactList(Head.capState(account), length)) {
+        if (!compact && precision.isHeavy(account)) {
             compact = true;
-            length = writer.convert(list, length, precision.heavyBits(), Head.latestMinute(account));
+            size = writerFor(precision).convert(list, size, Head.latestMinute(account));
         }
-        Head.setList(account, to.listBytes, compact, length);
+        Head.setList(account, to.listBytes, compact, size);
+    }
+
+    private CompactListWriter writerFor(Precision precision) {
+        return writers.computeIfAbsent(precision.heavyBits(), CompactListWriter::new);
     }
 }

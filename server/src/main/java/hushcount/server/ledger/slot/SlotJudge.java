@@ -168,14 +168,14 @@ public final class SlotJudge {
         Precision precision = precisions[keyIndex];
         long account = Head.account(region.head(listener), keyIndex);
         long play = Head.fingerprinted(region.head(listener), plays.length, keyIndex, plays[keyIndex]);
-        boolean heavy = precision.isHeavy(Head.capState(account));
+        boolean heavy = precision.isHeavy(account);
         int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
         long list = region.list(account);
         if (Head.hasCompactList(account)) {
             CompactList.collect(
-                    list, Head.listLength(account), Head.reference(account), play, precision.heavyBits(), history);
+                    list, Head.listSize(account), Head.reference(account), play, precision.heavyBits(), history);
         } else {
-            ExactList.collect(list, Head.listLength(account), play, bits, history);
+            ExactList.collect(list, Head.listSize(account), play, bits, history);
         }
         RecentPlays.collect(region, listener, play, precision, bits, history);
         if (heavy) {

@@ -135,7 +135,7 @@ class PlantedBugsTest {
     }
 
     private static Rows withFirstRowTwice(Rows rows) {
-        Rows.Writer changed = new Rows.Writer();
+        Rows.Writer changed = new Rows.Writer(0);
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
         for (int minute = 0, times = 2; in.hasRemaining(); ) {
             byte[] key = in.readBytes();

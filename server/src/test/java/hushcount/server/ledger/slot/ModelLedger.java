@@ -19,6 +19,7 @@ final class ModelLedger {
     private static final class Account {
         long capState;
         int latestMinute;
+        int counted;
         /** By the part of the fingerprint that a heavy listener is judged by. */
         final Map<Long, List<Counted>> plays = new HashMap<>();
     }
@@ -53,6 +54,7 @@ final class ModelLedger {
             account.capState = admission.capStates[keyIndex];
             if ((countedKeys >>> keyIndex & 1) != 0) {
                 namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
+                account.counted++;
                 account.latestMinute = Math.max(account.latestMinute, event.minute());
             }
         }
@@ -65,7 +67,7 @@ final class ModelLedger {
 
     private PlayHistory history(TestEvent event, int keyIndex) {
         Account account = account(event, keyIndex);
-        boolean heavy = CapRule.pointsSpent(account.capState) > precisions[keyIndex].lightPoints();
+        boolean heavy = account.counted > precisions[keyIndex].lightPlays();
         PlayHistory history = new PlayHistory();
         for (Counted play : namesakes(event, keyIndex)) {
             if (heavy) {
