@@ -26,8 +26,7 @@ public record ReplicaStatus(
         GATED,
         /** Past the gate, so it stores and votes, but still reading its snapshot and log. */
         LOADING,
-        /** Past the gate, but {@linkplain ReplicatedMachine#storesOnly without state}. */
-        STORING,
+        
         FOLLOWER,
         LEADER
     }

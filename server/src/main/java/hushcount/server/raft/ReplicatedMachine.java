@@ -29,13 +29,6 @@ public interface ReplicatedMachine {
     /** Replaces all state with that of a group that has applied nothing. */
     void reset() throws IOException;
 
-    /**
-     * While this is true the replica only stores: it syncs entries, votes and copies the leader's snapshots, but applies
-     * nothing and takes no proposal. Soon after the answer changes it calls {@link #unload}, or loads.
-     */
-    default boolean storesOnly() {
-        return false;
-    }
 
     /** Asked often, and may overlap other calls. Throws if the machine has found on its own that it must be loaded again. */
     default void check() throws IOException {}
@@ -56,6 +49,7 @@ public interface ReplicatedMachine {
         return true;
     }
 
+
     /**
      * Asked on any thread before another node's snapshot is copied, which will replace that much of the replica's files. While
      * it is false, the copy does not begin. Otherwise {@link #copyEnded} follows.
@@ -66,33 +60,9 @@ public interface ReplicatedMachine {
 
     default void copyEnded() {}
 
-    /** Frees all state. */
-    default void unload() throws IOException {
-        reset();
-    }
 
-    /** Whether that snapshot, or the first state, is from before an erasure whose time has come. May overlap other calls. */
-    default boolean holdsOverdue(Optional<Path> snapshot) throws IOException {
-        return false;
-    }
 
-    /**
-     * Drops all state. Then writes, as a snapshot, the state that the entries lead to from the given one, less what is
-     * overdue. They may never be committed, so nothing else may come of them.
-     */
-    default void fold(Optional<Path> snapshot, Entries entries, Path directory) throws IOException {
-        throw new UnsupportedOperationException("nothing in this machine is ever overdue");
-    }
 
-    @FunctionalInterface
-    interface Entries {
-        void forEach(Taker taker) throws IOException;
-
-        @FunctionalInterface
-        interface Taker {
-            void accept(byte[] entry) throws IOException;
-        }
-    }
 
     /** The part of a snapshot that is written on another thread while entries are applied. It ends before any restore. */
     @FunctionalInterface

@@ -10,13 +10,8 @@ import hushcount.simulation.machine.SimulatedProcess;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
-/** Loads and unloads the machine of one run, which stores and votes meanwhile. */
+/** Loads the machine of one run, which logs entries and votes meanwhile. */
 final class ModelLoader {
-    private enum Goal {
-        NONE,
-        DECIDE,
-        STORE
-    }
 
     private final SimulatedProcess process;
     private final ReplicaFiles files;
@@ -27,7 +22,7 @@ final class ModelLoader {
     private final Signal progress;
 
     private CompletableFuture<?> loading = CompletableFuture.completedFuture(null);
-    private Goal goal = Goal.NONE;
+    private boolean ordered;
     private long loadedIndex = -1;
 
     /** Runs {@code wake} when a load has ended. */
@@ -47,9 +42,6 @@ final class ModelLoader {
         progress = new Signal(process);
     }
 
-    boolean storesOnly() {
-        return goal == Goal.STORE;
-    }
 
     long loadedIndex() {
         return loadedIndex;
@@ -61,24 +53,15 @@ final class ModelLoader {
     }
 
     void load() {
-        if (goal != Goal.DECIDE) {
-            goal = Goal.DECIDE;
+        if (!ordered) {
+            ordered = true;
             loading = run.decides ? loading : CompletableFuture.runAsync(this::loadOrFail, process::spawn);
         }
     }
 
-    void unload() throws IOException {
-        if (goal != Goal.STORE) {
-            pause();
-            run.decides = false;
-            loadedIndex = -1;
-            machine.unload();
-            goal = Goal.STORE;
-        }
-    }
 
     void pause() {
-        goal = Goal.NONE;
+        ordered = false;
         goOn();
         loading.join();
     }
@@ -87,7 +70,7 @@ final class ModelLoader {
         try {
             while (!machine.mayLoad(files.snapshot())) {
                 progress.await(run.link.tuning().heartbeat());
-                if (goal != Goal.DECIDE || !run.health.isUp()) {
+                if (!ordered || !run.health.isUp()) {
                     return;
                 }
             }
@@ -101,7 +84,7 @@ final class ModelLoader {
     }
 
     private void replay() throws IOException, InterruptedException {
-        while (goal == Goal.DECIDE && run.health.isUp() && !run.decides) {
+        while (ordered && run.health.isUp() && !run.decides) {
             if (loadedIndex < run.appliedIndex()) {
                 ModelEntry entry = run.log.entry(++loadedIndex);
                 process.work(Costs.APPLIED_BYTE * entry.data().length);

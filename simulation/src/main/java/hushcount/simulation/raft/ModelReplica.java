@@ -282,9 +282,7 @@ final class ModelReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         long snapshot = files.snapshotLabel().position().getIndex();
-        ReplicaStatus.Role stateless =
-                loader != null && loader.storesOnly() ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.LOADING;
-        ReplicaStatus.Role following = run != null && run.decides ? ReplicaStatus.Role.FOLLOWER : stateless;
+        ReplicaStatus.Role following = run != null && run.decides ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.LOADING;
         ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : following;
         return running()
                 .map(voter -> new ReplicaStatus(
@@ -371,12 +369,7 @@ final class ModelReplica implements Replica {
         if (voter.decides) {
             machine.check();
         }
-        if (machine.storesOnly()) {
-            resign();
-            loader().unload();
-        } else {
-            loader().load();
-        }
+        loader().load();
         advance(voter);
         if (isLeader() && ledTerm != voter.log.term()) {
             ledTerm = voter.log.term();

@@ -32,11 +32,7 @@ record Layout(View current) implements ClusterView {
                 names.stream().gather(Gatherers.windowFixed(cellSize)).toList());
         List<HashRange> ranges = HashRange.ALL.split(2 * nodes);
         List<LedgerShard> ledgers = IntStream.range(0, ranges.size())
-                .mapToObj(index -> {
-                    Placement placement = tripleFrom(index / 2);
-                    return new LedgerShard(index + 1, ranges.get(index), placement, 0, 0, null)
-                            .withStoring(placement.members().getLast());
-                })
+                .mapToObj(index -> new LedgerShard(index + 1, ranges.get(index), tripleFrom(index / 2), 0, 0, null))
                 .toList();
         List<Placement> counters =
                 IntStream.range(0, nodes).mapToObj(Layout::tripleFrom).toList();

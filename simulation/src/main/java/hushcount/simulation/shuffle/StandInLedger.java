@@ -14,12 +14,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
-/** A ledger whose two deciding copies share one real outbox. */
+/** A ledger whose copies share one real outbox. */
 final class StandInLedger implements FeedServer.Source {
     /** That of a track and a region. */
     private static final int KEY_BYTES = 27;
 
-    /** The deciding copies. */
+    
     final List<String> nodes;
 
     final Outbox outbox;
@@ -27,7 +27,7 @@ final class StandInLedger implements FeedServer.Source {
 
     StandInLedger(LedgerShard shard, Outbox outbox, int firstMinute) throws IOException {
         this.outbox = outbox;
-        nodes = shard.placement().members().subList(0, 2);
+        nodes = shard.placement().members();
         leader = Optional.of(nodes.getFirst());
         outbox.restart(Cursor.first(shard.id(), firstMinute), null);
     }

@@ -10,7 +10,7 @@ import hushcount.server.raft.host.RaftContract;
 import hushcount.server.raft.host.ReplicationTest;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.ShrinkTest;
-import hushcount.server.raft.host.StoringTest;
+import hushcount.server.raft.host.PutOffLoadTest;
 import hushcount.server.raft.run.LoadingTest;
 import hushcount.simulation.disk.Disk;
 import hushcount.simulation.machine.Machine;
@@ -58,7 +58,7 @@ class ModelContractTest {
     class CopiedFolder extends CopiedFolderTest {}
 
     @Nested
-    class Storing extends StoringTest {}
+    class PutOffLoad extends PutOffLoadTest {}
 
     @Nested
     class Loading extends LoadingTest {}

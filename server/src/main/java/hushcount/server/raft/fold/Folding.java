@@ -1,5 +1,7 @@
 package hushcount.server.raft.fold;
 
+import hushcount.server.raft.log.PackedEntries;
+import java.util.Optional;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.LogSegment;
@@ -24,9 +26,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Erases without a leader. The replica replaces its snapshot and its whole log by a <i>fold</i>: the state after the last
- * entry, less what is overdue. That entry may not be committed, so nothing uses the fold until a {@link FoldElection} has
- * chosen it, or the operator has. Only the supervising thread gives it orders.
+ * Lets a running replica join the {@link FoldElection} of peers that an older release has folded, if its group can elect no
+ * leader without them. Its own fold is its snapshot with the rest of its log {@linkplain PackedEntries packed} beside it. The
+ * last entry may not be committed, so nothing uses the fold until the election has chosen it, or the operator has. Only the
+ * supervising thread gives it orders.
  */
 public final class Folding {
     private static final Logger LOGGER = LoggerFactory.getLogger(Folding.class);
@@ -34,7 +37,7 @@ public final class Folding {
     private final ReplicaParts parts;
     private final ReplicaFiles files;
     private final Tuning tuning;
-    private final ReplicatedMachine machine;
+    
     /** By a folded replica that this one's snapshot cannot bring back. */
     private final AtomicBoolean awaited = new AtomicBoolean();
 
@@ -42,11 +45,10 @@ public final class Folding {
     /** After a failure, since each try stops the replica. */
     private long nextTryNanos = System.nanoTime();
 
-    public Folding(ReplicaParts parts, ReplicatedMachine machine) {
+    public Folding(ReplicaParts parts) {
         this.parts = parts;
         this.files = parts.files();
         this.tuning = parts.link().tuning();
-        this.machine = machine;
         awaitLeader();
     }
 
@@ -57,7 +59,7 @@ public final class Folding {
         }
     }
 
-    /** Gives the group time to elect a leader, which would erase through the log. */
+    /** Gives the group time to elect a leader. */
     public void awaitLeader() {
         awaited.set(false);
         nextLookNanos = System.nanoTime() + tuning.patience().toNanos();
@@ -65,10 +67,10 @@ public final class Folding {
 
     /**
      * A leader writes a snapshot for a folded replica that awaits one. Without a leader, this replica joins their election by
-     * folding too. A fold is folded again when more of it is overdue.
+     * folding too. 
      */
-    public boolean isDue(@Nullable RatisRun run) throws IOException {
-        if (run != null && run.leaderHint().isPresent()) {
+    public boolean isDue(RatisRun run) throws IOException {
+        if ( run.leaderHint().isPresent()) {
             if (awaited.get() && run.isLeader()) {
                 parts.snapshotter().request();
             }
@@ -78,9 +80,7 @@ public final class Folding {
             return false;
         }
         nextLookNanos = System.nanoTime() + tuning.rollCall().toNanos();
-        boolean isEmpty =
-                files.snapshotLabel().index() < 0 && files.log().segments().isEmpty();
-        return (awaited.getAndSet(false) || (!isEmpty && holdsOverdue()))
+        return awaited.getAndSet(false)
                 && parts.snapshotter().mayFit();
     }
 
@@ -88,18 +88,13 @@ public final class Folding {
     public void fold(TermIndex last) throws IOException {
         nextTryNanos = System.nanoTime() + tuning.longMending().toNanos();
         SnapshotLabel[] end = {files.snapshotLabel()};
-        Path draft = newDraft();
-        if (last.getIndex() >= 0) {
-            machine.fold(
-                    files.snapshot(),
-                    apply -> readLog(entry -> {
-                        if (entry.hasStateMachineLogEntry()) {
-                            apply.accept(
-                                    entry.getStateMachineLogEntry().getLogData().toByteArray());
-                        }
-                        end[0] = end[0].after(entry);
-                    }),
-                    draft);
+        Path draft = draftOfSnapshot();
+        try (var packed = new PackedEntries(draft)) {
+            readLog(entry -> {
+                packed.add(entry);
+                end[0] = end[0].after(entry);
+            });
+            packed.commit();
         }
         if (!end[0].position().equals(last)) {
             throw new IOException("its fold ends at " + end[0].position() + ", and its log at " + last);
@@ -108,7 +103,7 @@ public final class Folding {
         files.adopt(draft);
         files.deleteDamaged();
         LOGGER.warn(
-                "Group {} has no leader, so this copy has erased by folding its log",
+                "Group {} has no leader, so this copy joins the election among its folded copies",
                 parts.link().groupId());
         nextTryNanos = System.nanoTime();
         awaitLeader();
@@ -122,27 +117,11 @@ public final class Folding {
 
     /** Returns a sealed draft with the same state as the fold. */
     Path relabel(SnapshotLabel label) throws IOException {
-        Path draft = newDraft();
-        for (Manifest.Entry entry : Manifest.entriesOf(files.snapshot().orElseThrow())) {
-            Path link = draft.resolve(entry.file().getFileName());
-            if (!link.endsWith(SnapshotLabel.NAME)) {
-                Manifest.vouch(Files.createLink(link, entry.file()), entry.checksum());
-            }
-        }
+        Path draft = draftOfSnapshot();
         label.seal(draft);
         return draft;
     }
 
-    /** A snapshot that cannot be read is left to the checks that mend it. */
-    private boolean holdsOverdue() {
-        try {
-            return machine.holdsOverdue(files.snapshot());
-        } catch (IOException e) {
-            LOGGER.debug(
-                    "Group {} cannot tell what its snapshot holds", parts.link().groupId(), e);
-            return false;
-        }
-    }
 
     private void readLog(CheckedConsumer<LogEntryProto, IOException> reader) throws IOException {
         for (LogSegment segment : files.log().segments()) {
@@ -158,8 +137,19 @@ public final class Folding {
         }
     }
 
-    private Path newDraft() throws IOException {
+    /** Links to all of the snapshot's files but its label. */
+    private Path draftOfSnapshot() throws IOException {
         Directories.deleteTree(files.draft());
-        return Files.createDirectory(files.draft());
+        Path draft = Files.createDirectory(files.draft());
+        Optional<Path> snapshot = files.snapshot();
+        if (snapshot.isPresent()) {
+            for (Manifest.Entry entry : Manifest.entriesOf(snapshot.get())) {
+                Path link = draft.resolve(entry.file().getFileName());
+                if (!link.endsWith(SnapshotLabel.NAME)) {
+                    Manifest.vouch(Files.createLink(link, entry.file()), entry.checksum());
+                }
+            }
+        }
+        return draft;
     }
 }

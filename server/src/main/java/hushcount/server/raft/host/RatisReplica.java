@@ -326,8 +326,7 @@ final class RatisReplica implements Replica {
 
     private ReplicaStatus status(RatisRun run, ReplicaStanding standing, long snapshotIndex) {
         boolean gated = standing.gate() != GateState.OPEN;
-        var stateless = run.loader().storesOnly() ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.LOADING;
-        var following = run.driver().decides() ? ReplicaStatus.Role.FOLLOWER : stateless;
+        var following = run.driver().decides() ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.LOADING;
         var working = run.isLeader() ? ReplicaStatus.Role.LEADER : following;
         return new ReplicaStatus(
                 gated ? ReplicaStatus.Role.GATED : working,

@@ -15,11 +15,9 @@ import java.util.Optional;
 
 /**
  * Takes in the snapshots that a replica does not write itself: a split's seed, the leader's in place of entries that are
- * gone, and the leader's to shorten the log of a replica that does not decide. Only the supervising thread calls it.
+ * gone, and the leader's to shorten the log of a replica that is still loading. Only the supervising thread calls it.
  */
 final class SnapshotIntake {
-    /** Copying costs both nodes more than writing costs one, so a replica that only stores keeps a longer log. */
-    private static final int STORING_LOG_FACTOR = 2;
 
     private final ReplicaParts parts;
     private final ReplicaFiles files;
@@ -101,11 +99,7 @@ final class SnapshotIntake {
         }
     }
 
-    /** A replica that loads will meet the entry that asked for an erasure, but one that only stores must be told. */
     private boolean isWorthCopying(SnapshotFacts its, RatisRun run) {
-        long skipped = run.log().weightBetween(coveredIndex(run), its.index());
-        boolean storesOnly = run.loader().storesOnly();
-        return (storesOnly && its.erasureIndex() > files.snapshotLabel().index())
-                || parts.snapshotter().isDue(skipped / (storesOnly ? STORING_LOG_FACTOR : 1), its.bytes());
+        return parts.snapshotter().isDue(run.log().weightBetween(coveredIndex(run), its.index()), its.bytes());
     }
 }

@@ -75,7 +75,7 @@ final class Supervisor {
         this.machine = machine;
         this.view = view;
         this.intake = new SnapshotIntake(parts, fetcher);
-        this.folding = new Folding(parts, machine);
+        this.folding = new Folding(parts);
         this.election = new FoldElection(parts, fetcher, folding);
         this.metrics = metrics;
         GroupLink link = parts.link();
@@ -207,12 +207,12 @@ final class Supervisor {
             startRun();
         }
         RatisRun current = run;
-        if (folding.isDue(current)) {
-            fold();
-            return;
-        }
         if (current == null) {
             problem = election.step(view);
+            return;
+        }
+        if (folding.isDue(current)) {
+            fold();
             return;
         }
         if (current.closedAsRemoved()) {
@@ -225,7 +225,10 @@ final class Supervisor {
             machine.check();
         }
         files.checkPresent();
-        loadOrUnload(current);
+        current.loader().load();
+        if (current.lagsFarBehind()) {
+            current.loader().fallBehind();
+        }
         Optional<Path> snapshot = intake.step(current);
         if (snapshot.isPresent()) {
             problem = "installing a snapshot";
@@ -233,10 +236,6 @@ final class Supervisor {
             // The entries that it skips may have asked for one.
             files.markErasing();
             install(snapshot.get());
-        } else if (current.loader().storesOnly() && files.owesErasure()) {
-            // It can write no second snapshot to finish the erasure with, but the next start trims the log.
-            problem = "erasing old entries";
-            stopRun();
         } else {
             if (parts.gate().advance(current::standing, current::lastSynced, view)) {
                 current.allowElections();
@@ -249,19 +248,6 @@ final class Supervisor {
         }
     }
 
-    private void loadOrUnload(RatisRun current) throws IOException, InterruptedException {
-        if (!machine.storesOnly()) {
-            current.loader().load();
-            if (current.lagsFarBehind()) {
-                current.loader().fallBehind();
-            }
-            return;
-        }
-        if (current.isLeader()) {
-            current.resignTo(current.members().current());
-        }
-        current.loader().unload();
-    }
 
     /** The group lacks a member meanwhile, so it is urgent. Ratis's threads get their urgency from this one, too. */
     private void startRun() throws IOException {
@@ -325,7 +311,7 @@ final class Supervisor {
     }
 
     private void fold() throws IOException, InterruptedException {
-        problem = "erasing without a leader";
+        problem = "joining the copies that an older release has folded";
         stopAndSaveFromMemory();
         // A fold may change without a run.
         testifier.forgetLastRun();

@@ -105,7 +105,7 @@ final class EntryCipher {
                 .build();
     }
 
-    private static boolean isEncrypted(LogEntryProto entry) {
+    static boolean isEncrypted(LogEntryProto entry) {
         return entry.getStateMachineLogEntry().hasStateMachineEntry();
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * snapshot-N/        the state through entry N
- * snapshot-N-fold-…  the same, of a replica that has erased without a leader; N may not be committed
+ * snapshot-N-fold-…  the same, as the package raft.fold explains; N may not be committed
  * UUID/current/      Ratis's log, term and vote
  * intact-N           the replica has caught up once, has noticed no loss since, and has synced N entries
  * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
@@ -115,7 +115,7 @@ public final class ReplicaFiles {
         if (snapshot().isEmpty()) {
             machine.reset();
         }
-        useSnapshot(machine::restore);
+        useSnapshot(snapshot -> PackedEntries.restore(snapshot, machine));
     }
 
     /** Something could not be read, so the next recovery checks everything. */
@@ -201,12 +201,6 @@ public final class ReplicaFiles {
         Files.deleteIfExists(erasingMark());
     }
 
-    /** Whether the log still holds entries that were to be erased. */
-    public boolean owesErasure() throws IOException {
-        return Files.exists(erasingMark())
-                && log.segments().stream()
-                        .anyMatch(segment -> segment.first() <= label.position().getIndex());
-    }
 
     /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
     public void delete() throws IOException {

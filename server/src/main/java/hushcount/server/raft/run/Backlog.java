@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Backlog {
     /** Of a replica that leads. */
     private static final long NONE = 0;
-    /** Of one that only stores, or is silent. */
+    /** Of one whose load is put off, or that is silent. */
     private static final long ENDLESS = Long.MAX_VALUE;
 
     private final ReplicaParts parts;
@@ -42,10 +42,8 @@ public final class Backlog {
         if (run.isLeader()) {
             return NONE;
         }
-        if (run.storesOnly()) {
-            return ENDLESS;
-        }
-        long loaded = run.driver().loadedIndex();
+        if (run.driver().isPutOff()) { return ENDLESS; }
+long loaded = run.driver().loadedIndex();
         SnapshotFacts snapshot = parts.snapshotter().describe();
         long bytes = loaded < 0
                 ? snapshot.bytes() + run.log().weightBetween(snapshot.index(), Long.MAX_VALUE)
@@ -73,7 +71,7 @@ public final class Backlog {
         long own = weight();
         boolean keepsUp = run.driver().decides()
                 && run.commitIndex() - run.driver().loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
-        if (own == NONE || own == ENDLESS || keepsUp) {
+        if (own == NONE || own == ENDLESS ||  keepsUp) {
             return CompletableFuture.completedFuture(false);
         }
         return run.members().current().stream()

@@ -12,19 +12,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads and unloads a machine while its replica stores and votes. Loading restores the snapshot and replays the log, on a
- * thread of its own. A replica that is not to load reads its files through instead, to find damage before they are needed.
- * Only the supervising thread gives it orders.
+ * Loads a machine while its replica logs entries and votes. Loading restores the snapshot and replays the log, on a thread of
+ * its own. Only the supervising thread gives it orders.
  */
 public final class Loader {
     /** A smaller snapshot, such as the controller's, does not wait for its turn. */
     private static final long LARGE_SNAPSHOT_BYTES = 16 << 20;
 
-    private enum Goal {
-        NONE,
-        DECIDE,
-        STORE
-    }
 
     private interface Work {
         void run() throws IOException, InterruptedException;
@@ -38,8 +32,7 @@ public final class Loader {
     private final Supplier<Urgency> urgency;
 
     private volatile @Nullable Thread thread;
-    private volatile Goal goal = Goal.NONE;
-    private volatile boolean filesChecked;
+    private volatile boolean ordered;
 
     /**
      * @param progress is raised when an entry is passed, or the gate opens
@@ -60,15 +53,11 @@ public final class Loader {
         this.urgency = urgency;
     }
 
-    /** Whether it holds no state, and has found its files sound. */
-    public boolean storesOnly() {
-        return goal == Goal.STORE && filesChecked;
-    }
 
     public void load() throws InterruptedException {
-        if (goal != Goal.DECIDE) {
+        if (!ordered) {
             pause();
-            goal = Goal.DECIDE;
+            ordered = true;
             if (!driver.decides()) {
                 start(this::restoreAndReplay);
             }
@@ -81,25 +70,15 @@ public final class Loader {
      */
     public void fallBehind() throws InterruptedException {
         pause();
-        goal = Goal.DECIDE;
+        ordered = true;
         driver.stopDeciding();
         start(this::replay);
     }
 
-    public void unload() throws IOException, InterruptedException {
-        if (goal != Goal.STORE) {
-            pause();
-            driver.unload();
-            goal = Goal.STORE;
-            if (!filesChecked) {
-                start(this::checkFiles);
-            }
-        }
-    }
 
     /** Returns once the files are not being read. The next order begins anew. */
     public void pause() throws InterruptedException {
-        goal = Goal.NONE;
+        ordered = false;
         progress.raise();
         Thread working = thread;
         if (working != null) {
@@ -117,7 +96,7 @@ public final class Loader {
     }
 
     private void start(Work work) {
-        Thread working = (goal == Goal.DECIDE ? urgency.get() : Urgency.BULK)
+        Thread working = urgency.get()
                 .daemons("raft-" + parts.link().groupId() + "-load")
                 .newThread(() -> {
                     try {
@@ -139,7 +118,6 @@ public final class Loader {
         while (goesOn()) {
             if (!driver.replayNext()) {
                 if (isNearEnd() && driver.beginDeciding()) {
-                    filesChecked = true;
                     return;
                 }
                 progress.await(heartbeat());
@@ -156,13 +134,8 @@ public final class Loader {
                     ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
                     : takeTurnIfNobodyWaits(turns)) {
                 try {
-                    if (driver.restore()) {
-                        return;
-                    }
-                } finally {
-                    turns.release(needed);
-                }
-                progress.await(heartbeat());
+                    if (driver.restore()) {return;} } finally { turns.release(needed); }
+progress.await(heartbeat());
             }
         }
     }
@@ -177,17 +150,9 @@ public final class Loader {
         return parts.gate().isOpen() && log.getNextIndex() - 1 - driver.loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
     }
 
-    private void checkFiles() throws IOException {
-        long end = log.getNextIndex();
-        parts.files().checkSnapshot();
-        for (long index = log.getStartIndex(); index < end && goesOn(); index++) {
-            var _ = log.read(index);
-        }
-        filesChecked = goesOn();
-    }
 
     private boolean goesOn() {
-        return goal != Goal.NONE && health.isUp();
+        return ordered && health.isUp();
     }
 
     private Duration heartbeat() {

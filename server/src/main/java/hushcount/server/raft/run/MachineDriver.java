@@ -67,6 +67,7 @@ public final class MachineDriver extends BaseStateMachine {
     private volatile SnapshotLabel applied = SnapshotLabel.NONE;
     private volatile boolean decides;
     private volatile boolean leads;
+private volatile boolean putOff;
 
     MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Run run, Proposals proposals, Health health) {
         this.machine = machine;
@@ -104,12 +105,18 @@ public final class MachineDriver extends BaseStateMachine {
     /** Puts the machine in the state of the files' snapshot. Returns false if the machine will not have it now. */
     synchronized boolean restore() throws IOException {
         health.check();
-        if (!machine.mayLoad(parts.files().snapshot())) {
+        putOff = !machine.mayLoad(parts.files().snapshot());
+        if (putOff) {
             return false;
         }
         parts.files().restore(machine);
         applied = parts.files().snapshotLabel();
         return true;
+    }
+
+    /** Whether the machine refused the last attempt to load it. */
+    boolean isPutOff() {
+        return putOff;
     }
 
     /** Applies the next entry that was passed. Returns false if there is none. */
@@ -136,11 +143,6 @@ public final class MachineDriver extends BaseStateMachine {
         releaseWaiters();
     }
 
-    synchronized void unload() throws IOException {
-        stopDeciding();
-        applied = SnapshotLabel.NONE;
-        machine.unload();
-    }
 
     /** Completes with true once the index is applied, or with false if it stops deciding first. Indexes must not fall. */
     CompletableFuture<Boolean> whenApplied(long index) {

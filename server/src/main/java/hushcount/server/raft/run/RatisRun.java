@@ -57,7 +57,7 @@ public final class RatisRun implements MachineDriver.Run {
     private final ReadBarriers barriers;
     private final Loader loader;
     private final Backlog backlog;
-    private final ReplicatedMachine machine;
+    
     private final Signal loaderMayGoOn = new Signal(Environment.SYSTEM);
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
@@ -67,7 +67,7 @@ public final class RatisRun implements MachineDriver.Run {
     public RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
         this.link = parts.link();
-        this.machine = machine;
+        
         this.change = new MemberChange(link.tuning().patience());
         this.proposals = new Proposals(link, parts.pool(), health);
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
@@ -128,10 +128,6 @@ public final class RatisRun implements MachineDriver.Run {
         return backlog;
     }
 
-    /** Whether it is not to load, now or for lack of memory. */
-    boolean storesOnly() {
-        return machine.storesOnly();
-    }
 
     public Loader loader() {
         return loader;

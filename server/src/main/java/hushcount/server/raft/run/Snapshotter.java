@@ -85,7 +85,7 @@ public final class Snapshotter {
 
     public SnapshotFacts describe() {
         SnapshotLabel label = files.snapshotLabel();
-        return new SnapshotFacts(label.index(), limit.snapshotBytes(), label.erasureIndex());
+        return new SnapshotFacts(label.index(), limit.snapshotBytes());
     }
 
     /** Whether so much log should give way to a snapshot of about that size. */

@@ -16,7 +16,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param last the last entry of its log or snapshot, or {@link #NOTHING}
  * @param stuck it answers, but can sync nothing
- * @param appliedIndex -1 while it only stores
+ * @param appliedIndex -1 while it is loading
  */
 public record ReplicaStanding(
         long term,

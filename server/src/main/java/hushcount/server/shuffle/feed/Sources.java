@@ -15,7 +15,7 @@ final class Sources {
     private final String self;
     private final Map<Integer, List<String>> holders = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
-    private final Set<Integer> onlyStoredHere = new HashSet<>();
+    
 
     Sources(String self) {
         this.self = self;
@@ -24,15 +24,10 @@ final class Sources {
     /** A child is on its parent's nodes, and may seal before the controller lists it. */
     void follow(Topology topology) {
         holders.clear();
-        onlyStoredHere.clear();
         for (LedgerShard shard : topology.ledgers()) {
-            List<String> nodes = new ArrayList<>(shard.placement().holders());
-            nodes.sort(Comparator.comparing(shard::isOnlyStoredBy));
-            holders.put(shard.id(), nodes);
-            if (shard.isOnlyStoredBy(self)) {
-                onlyStoredHere.add(shard.id());
-            }
-            if (shard.splitChild() != 0) {
+            List<String> nodes = shard.placement().holders();
+holders.put(shard.id(), nodes);
+if (shard.splitChild() != 0) {
                 holders.putIfAbsent(shard.splitChild(), nodes);
             }
         }
@@ -52,7 +47,7 @@ final class Sources {
     List<String> ranked(int ledger, boolean hurried) {
         List<String> nodes = holders.getOrDefault(ledger, List.of());
         List<String> leaderFirst = withFirst(nodes, leaders.getOrDefault(ledger, ""));
-        return hurried || onlyStoredHere.contains(ledger) ? leaderFirst : withFirst(leaderFirst, self);
+        return hurried  ? leaderFirst : withFirst(leaderFirst, self);
     }
 
     private static List<String> withFirst(List<String> nodes, String first) {

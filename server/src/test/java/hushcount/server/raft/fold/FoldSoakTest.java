@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random faults under load, while copies with different logs fold and elect. Nothing acknowledged may be lost, and no two
+ * Random faults under load, while copies that an older release folded at different places hold their election. Nothing acknowledged may be lost, and no two
  * machines may ever use different entries at one place. One disk at a time forgets. It takes the settings of {@code SoakTest}.
  */
 @Lengthy
@@ -42,7 +42,6 @@ class FoldSoakTest {
         ONE_WAY,
         CANNOT_CALL,
         CANNOT_BE_CALLED,
-        MORE_OVERDUE,
         RESTART,
         RESTART_ALL,
         EMPTY_DISK,
@@ -83,7 +82,7 @@ class FoldSoakTest {
     }
 
     /** A follower lags, and the leader has entries that reached nobody. */
-    private void foldApart() throws InterruptedException {
+    private void foldApart() throws IOException, InterruptedException {
         group.network.isolate(pick(group.others(group.leader())));
         group.write(3, SMALL);
         group.network.cut((_, _) -> true);
@@ -93,8 +92,8 @@ class FoldSoakTest {
                 .filter(node -> random.nextInt(4) > 0 || node.equals(surely))
                 .toList();
         note("folds on " + folding);
-        folding.forEach(node -> group.node(node).machine().overdue = true);
-        folding.forEach(node -> group.awaitProblem(node, "has erased"));
+        for (String node : folding) { group.stop(node); OlderFolds.leaveOn(group, node); start(node); }
+        folding.forEach(node -> group.awaitProblem(node, OlderFolds.FOLDED));
         assertThat(folding).noneMatch(node -> group.logHolds(node, "listener"));
     }
 
@@ -128,7 +127,6 @@ class FoldSoakTest {
             case ONE_WAY -> healed().cut((from, _) -> from.equals(node));
             case CANNOT_CALL -> healed().dropCallsFrom(node);
             case CANNOT_BE_CALLED -> healed().dropCalls((_, to) -> to.equals(node));
-            case MORE_OVERDUE -> group.node(node).machine().overdue = true;
             case RESTART -> {
                 group.stop(node);
                 group.backUp(node);

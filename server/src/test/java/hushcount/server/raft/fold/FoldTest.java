@@ -1,5 +1,9 @@
 package hushcount.server.raft.fold;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static hushcount.server.raft.fold.OlderFolds.FOLDED;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,11 +26,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Replicas erase without a leader, and come back with all that was acknowledged. */
+/** Replicas that an older release has folded come back with all that was acknowledged. */
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
 class FoldTest {
-    private static final String FOLDED = "has erased";
 
     @TempDir
     Path root;
@@ -72,11 +75,12 @@ class FoldTest {
     }
 
     @Test
-    void twoThatKeptRunningGoOnWithoutTheThirdWhoseLastEntryIsDropped() {
-        fold(leader, follower, laggard);
-        group.stop(leader);
-        group.network.heal();
-        group.assertNothingLost();
+    void twoGoOnWithoutADeadThirdWhoseLastEntryIsDropped() {
+fold(leader, follower, laggard);
+group.stop(leader);
+group.network.heal();
+group.declareDead(leader);
+group.assertNothingLost();
         group.start(leader);
         group.assertNothingLost();
         assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
@@ -93,12 +97,6 @@ class FoldTest {
         group.assertNothingLost();
     }
 
-    @Test
-    void twoThatKeptRunningPassOverANewerFoldThatCannotCall() {
-        fold(leader, follower, laggard);
-        goOnWhileMute(leader);
-        assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
-    }
 
     @Test
     void restartedFoldsPassOverAnEqualOneThatCannotCall() {
@@ -120,21 +118,6 @@ class FoldTest {
         goOnWhileMute("a");
     }
 
-    @Test
-    @KnownBug(ids = "H79", shownBy = "a leader beside a fold that nobody can call")
-    void foldsThatRestartGoOnBesideOneThatNobodyCanCall() {
-        fold(leader, follower, laggard);
-        group.stopAll();
-        group.network.heal();
-        group.network.dropCalls((_, to) -> to.equals(laggard));
-        group.startAll();
-
-        assertThat(Eventually.holdsWithin(
-                        TestGroup.TUNING.longMending(),
-                        () -> group.currentLeader().isPresent()))
-                .as("a leader beside a fold that nobody can call")
-                .isTrue();
-    }
 
     @Test
     void aFoldHelpsToReplaceACopyThatCannotReadItsLog() throws IOException {
@@ -172,23 +155,37 @@ class FoldTest {
     }
 
     @Test
-    void aCopyWithNothingOverdueJoinsTheElection() {
+    void aCopyThatWasNotFoldedJoinsTheElection() {
         fold(follower);
         group.stop(leader);
         group.network.heal();
+        group.declareDead(leader);
         group.assertNothingLost();
     }
 
+    @ParameterizedTest(name = "it has a snapshot: {0}")
+    @ValueSource(booleans = {false, true})
+    void theNewestLogWinsAgainstTwoFolds(boolean withSnapshot) {
+        if (withSnapshot) {
+            group.node(leader).replica().snapshotSoon();
+            group.await("a snapshot", () -> group.status(leader).snapshotIndex() >= 0);
+        }
+        fold(follower, laggard);
+        group.stopAll();
+        group.network.heal();
+
+        group.startAll().assertNothingLost();
+
+        
+    }
+
     @Test
-    void twoThatRestartAndCannotFoldGoOnBesideAFold() {
+    void twoThatWereNotFoldedGoOnBesideAFold() {
         fold(laggard);
         group.stop(leader, follower);
         group.network.heal();
-        for (String node : List.of(leader, follower)) {
-            var machine = new NumberList();
-            machine.failsFolds = true;
-            group.start(node, machine);
-        }
+        group.start(leader);
+group.start(follower);
         group.assertNothingLost();
     }
 
@@ -264,13 +261,14 @@ class FoldTest {
                             .count()
                     == 1;
         });
-        group.members().forEach(node -> group.node(node).machine().overdue = true);
-        group.members().forEach(node -> group.awaitProblem(node, FOLDED));
+        fold("a", "b", "c");
     }
 
     private void fold(String... nodes) {
-        List.of(nodes).forEach(node -> group.node(node).machine().overdue = true);
+        group.stop(nodes);
         for (String node : nodes) {
+            assertThatCode(() -> OlderFolds.leaveOn(group, node)).doesNotThrowAnyException();
+            group.start(node);
             group.awaitProblem(node, FOLDED);
             assertThat(group.logHolds(node, "listener")).isFalse();
         }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class KnownLimitsTest {
     private static final String KEPT = "the acknowledged entries";
-    private static final String LED = "a leader while a majority is up";
 
     @TempDir
     Path root;
@@ -67,37 +66,6 @@ class KnownLimitsTest {
         }
     }
 
-    /** The restore stands for one of a large state on a busy machine, which takes minutes. */
-    @Test
-    @KnownBug(
-            ids = {"H19", "H20"},
-            shownBy = LED)
-    void aSecondFaultDoesNotWaitForALoad() {
-        var mayRestore = new CompletableFuture<Void>();
-        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
-            try {
-                group.write(12, LARGE);
-                group.members()
-                        .forEach(node -> group.await(
-                                "a snapshot", () -> group.status(node).snapshotIndex() > 0));
-                group.unload("c");
-                group.stop("b");
-                var loading = new NumberList();
-                loading.mayRestore = mayRestore;
-                group.start("b", loading);
-                group.awaitRole("b", ReplicaStatus.Role.LOADING);
-
-                group.stop("a");
-                group.node("c").machine().mayRestore = mayRestore;
-                group.setStoresOnly("c", false);
-
-                assertLed(group);
-            } finally {
-                mayRestore.complete(null);
-            }
-        }
-    }
-
     private static List<Long> writeAndStop(TestGroup group) {
         group.write(3, SMALL);
         group.assertNothingLost();
@@ -111,11 +79,4 @@ class KnownLimitsTest {
         assertThat(group.node(group.leader()).machine().numbers()).as(KEPT).containsAll(acknowledged);
     }
 
-    private static void assertLed(TestGroup group) {
-        Duration manyRounds = TestGroup.TUNING.electionTimeout().multipliedBy(20);
-        assertThat(Eventually.holdsWithin(
-                        manyRounds, () -> group.currentLeader().isPresent()))
-                .as(LED)
-                .isTrue();
-    }
 }

@@ -54,9 +54,8 @@ public class DamageTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns(boolean storesOnly) throws IOException {
+    @Test
+void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns() throws IOException {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             // Three to a segment, and too few for a snapshot.
             group.write(12, 10 << 10);
@@ -70,13 +69,10 @@ public class DamageTest {
             Path segment = group.files("a", first + "-.*").getFirst();
             flipAByte(segment);
             byte[] damaged = Files.readAllBytes(segment);
-            var machine = new NumberList();
-            machine.storesOnly = storesOnly;
-
-            group.start("a", machine);
+            
+group.start("a");
 
             group.await("the damage to go", () -> isReplaced(segment, damaged));
-            group.setStoresOnly("a", false);
             group.assertNothingLost();
         }
     }
@@ -114,7 +110,7 @@ public class DamageTest {
     }
 
     @Test
-    void aSurvivorThatOnlyStoresARottenLogDoesNotGoOn() throws Exception {
+    void aSurvivorThatHasYetToLoadARottenLogDoesNotGoOn() throws Exception {
         try (var group = withLastCopyOnB(true)) {
             group.await("the damage to be found", () -> {
                 group.tellOfDeaths("a");
@@ -123,7 +119,6 @@ public class DamageTest {
             group.awaitProblem("b", "waiting to hear from a");
             group.assertNoLeader();
 
-            group.setStoresOnly("b", false);
             group.start("a");
             group.awaitVoters(group.members());
             group.assertNothingLost();
@@ -131,23 +126,23 @@ public class DamageTest {
     }
 
     /** c was left out, and is back. a has died, and b's log is damaged under the running replica. */
-    private TestGroup withLastCopyOnB(boolean storesOnly) throws IOException {
+    private TestGroup withLastCopyOnB(boolean stillLoads) throws IOException {
         var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll();
         group.assertNothingLost();
         group.stop("c");
         group.awaitVoters(List.of("a", "b"));
-        if (storesOnly) {
-            group.unload("b");
+        if (stillLoads) {
+            group.restartWithoutLoading("b");
         }
         group.write(10, 2 << 10);
-        if (!storesOnly) {
+        if (!stillLoads) {
             group.assertNothingLost();
         }
         group.stop("a");
         group.await("b to give up leading", () -> group.currentLeader().isEmpty());
         flipAByte(group.files("b", "log_.*").getLast());
-        group.start("c");
-        return group;
+        group.allowLoad("b");
+group.start("c"); return group;
     }
 
     @Test

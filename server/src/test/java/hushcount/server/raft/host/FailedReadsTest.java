@@ -59,8 +59,8 @@ class FailedReadsTest {
     @Test
     void aMajorityStaysIntactIfSnapshotsFailToLoadOneAfterAnother() throws IOException {
         try (var group = filled()) {
-            group.unload("b");
-            group.unload("c");
+            group.restartWithoutLoading("b");
+            group.restartWithoutLoading("c");
             var reads = new FailedReads(root);
             for (String node : group.members()) {
                 strike(reads, group, node, STATE);
@@ -70,9 +70,9 @@ class FailedReadsTest {
                 throw new IOException("Input/output error");
             };
 
-            group.setStoresOnly("b", false);
+            group.allowLoad("b");
             group.await("b to give up its copy", () -> Files.exists(damaged(group, "b")));
-            group.setStoresOnly("c", false);
+            group.allowLoad("c");
             group.awaitProblem("c", KEEPS);
 
             group.stopAll();
@@ -84,10 +84,10 @@ class FailedReadsTest {
     @Test
     void aBadSectorThatALoadMeetsAfterADeathIsMended() throws IOException {
         try (var group = filled()) {
-            group.unload("c");
+            group.restartWithoutLoading("c");
             group.stop("b");
             strike(new FailedReads(root), group, "c", STATE);
-            group.setStoresOnly("c", false);
+            group.allowLoad("c");
             group.assertNothingLost();
         }
     }

@@ -65,7 +65,6 @@ class FileWatchTest {
     @EnumSource
     void copiesThatAreHarmedInTurnSurviveARestartOfAll(Harm harm) throws IOException {
         try (var group = filled("a", "b", "c")) {
-            group.unload("c");
             for (String node : List.of("c", "b", "a")) {
                 harmAndAwaitMending(group, node, harm);
             }
@@ -94,8 +93,7 @@ class FileWatchTest {
     @Test
     void noCopyIsGivenUpWhileReadsFailOnAllNodes() throws IOException {
         try (var group = filled("a", "b", "c")) {
-            group.unload("c");
-            var attempts = List.of(failSnapshots(group, "a"), failSnapshots(group, "b"));
+            var attempts = group.members().stream().map(node -> failSnapshots(group, node)).toList();
             var reads = new FailedReads(root);
             for (String node : group.members()) {
                 reads.strike(filesOf(group, node).snapshot().orElseThrow().resolve(".manifest"));

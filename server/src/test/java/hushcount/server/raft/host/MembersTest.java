@@ -55,10 +55,12 @@ public class MembersTest extends RaftContract {
     }
 
     @Test
-    void aLeaderThatIsToldToStoreDuringAStuckMoveHandsOver() {
+    void anotherLeadsWhileALeaderThatRestartedDuringAStuckMoveLoads() {
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             beginStuckMove(group, List.of("a", "b", "c", "d"));
-            group.unload(group.leader());
+            String leader = group.leader();
+            group.node(leader).host().resign();
+            group.restartWithoutLoading(leader);
             group.write(1, SMALL);
         }
     }

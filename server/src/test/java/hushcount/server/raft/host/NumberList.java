@@ -24,14 +24,11 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
 
     private final List<Long> numbers = new ArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
-    volatile boolean storesOnly;
-    volatile boolean failsReads;
-    /** Until the next fold. */
-    public volatile boolean overdue;
+    volatile boolean putsOffLoad;
+volatile boolean failsReads;
 
-    public volatile boolean failsFolds;
 
-    /** Is told each place and number that an apply or a restore puts to use. A fold uses none. */
+    /** Is told each place and number that an apply or a restore puts to use. */
     public volatile BiConsumer<Integer, Long> onUse = (_, _) -> {};
 
     public volatile Function<byte[], List<Part>> erasableParts = _ -> List.of();
@@ -102,34 +99,16 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
             }
         }
         synchronized (this) {
-            reset();
-            restored.forEach(this::use);
+            reset(); restored.forEach(this::use);
         }
     }
 
-    @Override
-    public boolean holdsOverdue(Optional<Path> snapshot) {
-        return overdue;
-    }
+
+
 
     @Override
-    public void fold(Optional<Path> snapshot, Entries entries, Path directory) throws IOException {
-        if (failsFolds) {
-            throw new IOException("it lacks the memory");
-        }
-        reset();
-        var folded = new NumberList();
-        if (snapshot.isPresent()) {
-            folded.restore(snapshot.get());
-        }
-        entries.forEach(entry -> folded.apply(0, entry));
-        write(directory, folded.numbers());
-        overdue = false;
-    }
-
-    @Override
-    public boolean storesOnly() {
-        return storesOnly;
+    public boolean mayLoad(Optional<Path> snapshot) {
+        return !putsOffLoad;
     }
 
     @Override

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
  * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
- * In half of the rounds one member only stores, and in half another is away, so that old disks name other voters.
+ * In half of the rounds one member puts off its load, and in half another is away, so that old disks name other voters.
  * A {@link RaftAudit} checks Raft's own invariants throughout. The logs are encrypted, as a ledger's are.
  */
 @Lengthy
@@ -69,17 +69,18 @@ class SoakTest {
     @ValueSource(ints = {2, 3, 5})
     void losesNothingAcknowledged(int size) throws Exception {
         var random = new Random(31 * SEED + size);
-        var unloads = new Random(SEED);
+        var stalls = new Random(SEED);
         var moves = new Random(31 * SEED - size);
         soak(size, Integer.getInteger("soak.rounds", 25), group -> {
-            NumberList unloaded = group.node(pick(group.members(), unloads)).machine();
-            unloaded.storesOnly = unloads.nextBoolean();
+            String waiting = pick(group.members(), stalls);
+if (stalls.nextBoolean()) { group.restartWithoutLoading(waiting); }
+NumberList machine = group.node(waiting).machine();
             if (size > 2 && random.nextBoolean()) {
                 roundWithADeadMember(group, random, moves);
             } else {
                 round(group, random);
             }
-            unloaded.storesOnly = false;
+            machine.putsOffLoad = false;
         });
     }
 

@@ -306,18 +306,25 @@ public final class TestGroup implements AutoCloseable {
     }
 
     public boolean isOpen(String name) {
-        return Set.of(ReplicaStatus.Role.STORING, ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
-                .contains(status(name).role());
+        return switch (status(name).role()) {
+            case FOLLOWER, LEADER -> true;
+            case LOADING -> node(name).machine().putsOffLoad;
+            case STOPPED, GATED -> false;
+        };
     }
 
-    public void setStoresOnly(String name, boolean storesOnly) {
-        node(name).machine().storesOnly = storesOnly;
-        announce(members.toArray(String[]::new));
+
+    /** Restarts a node that has no state until {@link #allowLoad}. Meanwhile it only logs entries and votes. */
+    public void restartWithoutLoading(String name) {
+        stop(name);
+        NumberList machine = machines.get();
+        machine.putsOffLoad = true;
+        start(name, machine);
+        awaitRole(name, ReplicaStatus.Role.LOADING);
     }
 
-    public void unload(String name) {
-        setStoresOnly(name, true);
-        awaitRole(name, ReplicaStatus.Role.STORING);
+    public void allowLoad(String name) {
+        node(name).machine().putsOffLoad = false;
     }
 
     public void awaitRole(String name, ReplicaStatus.Role role) {

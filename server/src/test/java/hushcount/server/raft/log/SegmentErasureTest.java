@@ -64,23 +64,24 @@ class SegmentErasureTest {
     }
 
     @Test
-    void aReplicaThatOnlyStoresErasesWhatItsLeaderErased() {
+    void aReplicaThatWasLoadingErasesOnceItHasCaughtUp() {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
-            String storing = group.others(group.leader()).getFirst();
-            group.unload(storing);
+            String loading = group.others(group.leader()).getFirst();
+            group.assertNothingLost();
+group.restartWithoutLoading(loading);
             byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
             group.node(group.leader()).replica().propose(entry).join();
-            group.await("the entry to be logged", () -> group.logHolds(storing, "listener"));
+            group.await("the entry to be logged", () -> group.logHolds(loading, "listener"));
 
-            for (String node : group.others(storing)) {
-                group.node(node).replica().snapshotSoon();
-            }
+            for (String node : group.members()) {
+group.node(node).replica().snapshotSoon();
+}
+group.allowLoad(loading);
             // Later entries share its segment, so deleting whole segments would not do.
             group.await(
                     "the entry to be erased",
-                    () -> group.tryWrite(TestGroup.SMALL) && !group.logHolds(storing, "listener"));
+                    () -> group.tryWrite(TestGroup.SMALL) && !group.logHolds(loading, "listener"));
 
-            group.setStoresOnly(storing, false);
             group.assertNothingLost();
         }
     }

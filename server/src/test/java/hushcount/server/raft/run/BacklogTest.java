@@ -38,7 +38,7 @@ class BacklogTest {
 
     @Test
     void aLoadBecomesUrgentOnceTheLastDecidingCopyIsGone() {
-        group.unload("c");
+        group.restartWithoutLoading("c");
         NumberList loading = restartSlowly("b");
         awaitUrgency(loading, Urgency.BULK);
 
@@ -46,7 +46,7 @@ class BacklogTest {
 
         awaitUrgency(loading, Urgency.VERDICT);
         mayGoOn.complete(null);
-        group.setStoresOnly("c", false);
+        group.allowLoad("c");
         group.assertNothingLost();
     }
 
@@ -57,7 +57,7 @@ class BacklogTest {
 
     @Test
     void ofTwoLoadsTheMuchShorterIsUrgent() {
-        group.unload("c");
+        group.restartWithoutLoading("c");
         NumberList preferred = restartSlowly("a");
         // Without c, every commit needs a's log.
         group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && to.equals("c"));

@@ -33,6 +33,21 @@ public class LoadingTest extends RaftContract {
     }
 
     @Test
+    void aSecondFaultDoesNotWaitForALoad() {
+        try (var group = withSnapshots();
+                Finish _ = () -> mayRestore.complete(null)) {
+            String restarted = restartSlowly(group);
+            String last = third(group, restarted);
+
+            group.stop(group.leader());
+
+            assertThat(group.leader()).isEqualTo(last);
+            group.write(1, SMALL);
+            assertThat(group.status(restarted).role()).isEqualTo(Role.LOADING);
+        }
+    }
+
+    @Test
     void aLoadingReplicaPassesOnEntriesThatOnlyItHasLeftAndThenTheLead() {
         try (var group = withSnapshots();
                 Finish _ = () -> mayRestore.complete(null)) {
@@ -52,16 +67,16 @@ public class LoadingTest extends RaftContract {
     }
 
     @Test
-    void aStoringReplicaThatIsNeededForTheMajorityStaysInItWhileItLoads() {
+    void aReplicaThatIsNeededForTheMajorityStaysInItWhileItLoads() {
         try (var group = withSnapshots();
                 Finish _ = () -> mayRestore.complete(null)) {
-            String storing = group.others(group.leader()).getFirst();
-            group.unload(storing);
-            group.stop(third(group, storing));
-            group.node(storing).machine().mayRestore = mayRestore;
+            String waiting = group.others(group.leader()).getFirst();
+            group.restartWithoutLoading(waiting);
+            group.stop(third(group, waiting));
+            group.node(waiting).machine().mayRestore = mayRestore;
 
-            group.setStoresOnly(storing, false);
-            group.awaitRole(storing, Role.LOADING);
+            group.allowLoad(waiting);
+            group.awaitRole(waiting, Role.LOADING);
             // Enough that it copies a later snapshot, in place of replaying all of them.
             group.write(60, LARGE);
 

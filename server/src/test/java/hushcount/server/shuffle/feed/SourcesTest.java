@@ -16,20 +16,20 @@ class SourcesTest {
 
     @Test
     void aNodeReadsItsOwnCopyUntilASealIsNear() {
-        Sources sources = withStoring("b");
+        Sources sources = onC();
         assertThat(sources.ranked(1, false)).containsExactly("c", "a", "b");
-        assertThat(sources.ranked(1, true)).containsExactly("a", "c", "b");
+        assertThat(sources.ranked(1, true)).containsExactly("a", "b", "c");
     }
 
     @Test
-    void aNodeThatOnlyStoresReadsTheLeaders() {
-        Sources sources = withStoring("c");
+    void aSealIsAskedOfTheLeaderThatTheLastSourceNamed() {
+        Sources sources = onC();
         sources.delivered(1, "a", "b");
-        assertThat(sources.ranked(1, false)).containsExactly("b", "a", "c");
+        assertThat(sources.ranked(1, true)).containsExactly("b", "a", "c");
     }
 
-    private static Sources withStoring(String node) {
-        LedgerShard shard = new LedgerShard(1, HashRange.ALL, COPIES, 0, 0, null).withStoring(node);
+    private static Sources onC() {
+        LedgerShard shard = new LedgerShard(1, HashRange.ALL, COPIES, 0, 0, null);
         Roster roster = new Roster(1, List.of(), COPIES);
         Sources sources = new Sources("c");
         sources.follow(new Topology(1, roster, new Origin(0, 0, List.of()), List.of(shard), List.of(), List.of()));

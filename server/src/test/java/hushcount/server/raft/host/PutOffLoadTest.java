@@ -6,24 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** A replica that only stores. */
-public class StoringTest extends RaftContract {
+/** A replica whose machine puts off its load, as a ledger does that lacks the memory for a day of an older format. */
+public class PutOffLoadTest extends RaftContract {
     @Test
-    void givesUpItsLeadAndStateButStillMakesAMajority() {
+    void hasNoStateButStillMakesAMajority() {
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
-            String storing = group.leader();
-            group.unload(storing);
+            String waiting = group.leader();
+            group.restartWithoutLoading(waiting);
             group.stop(group.others(group.leader()).stream()
-                    .filter(node -> !node.equals(storing))
+                    .filter(node -> !node.equals(waiting))
                     .findFirst()
                     .orElseThrow());
             group.write(5, SMALL);
-            assertThat(group.node(storing).machine().numbers()).isEmpty();
-            assertThat(group.node(storing).replica().propose(NumberList.entry(-1, SMALL)))
+            assertThat(group.node(waiting).machine().numbers()).isEmpty();
+            assertThat(group.node(waiting).replica().propose(NumberList.entry(-1, SMALL)))
                     .isCompletedExceptionally();
 
-            group.setStoresOnly(storing, false);
+            group.allowLoad(waiting);
             group.assertNothingLost();
         }
     }
@@ -33,9 +33,9 @@ public class StoringTest extends RaftContract {
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
-            String storing = group.others(leader).getFirst();
+            String waiting = group.others(leader).getFirst();
             String behind = group.others(leader).getLast();
-            group.unload(storing);
+            group.restartWithoutLoading(waiting);
             group.network.isolate(behind);
             // Enough that the one behind must copy a snapshot from the one that wrote none.
             group.write(60, LARGE);
@@ -43,8 +43,8 @@ public class StoringTest extends RaftContract {
             group.network.heal();
 
             assertThat(group.leader()).isEqualTo(behind);
-            assertThat(group.node(storing).machine().numbers()).isEmpty();
-            group.setStoresOnly(storing, false);
+            assertThat(group.node(waiting).machine().numbers()).isEmpty();
+            group.allowLoad(waiting);
             group.assertNothingLost();
         }
     }
@@ -54,16 +54,16 @@ public class StoringTest extends RaftContract {
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
-            String storing = group.others(leader).getFirst();
-            group.unload(storing);
+            String waiting = group.others(leader).getFirst();
+            group.restartWithoutLoading(waiting);
             group.stop(group.others(leader).getLast());
             group.write(60, LARGE);
-            group.await("a copied snapshot", () -> group.status(storing).snapshotIndex() > 20);
+            group.await("a copied snapshot", () -> group.status(waiting).snapshotIndex() > 20);
             group.write(3, SMALL);
 
             group.stopAll();
-            group.start(storing).replica().continueAlone().join();
-            group.announce(storing);
+            group.start(waiting).replica().continueAlone().join();
+            group.announce(waiting);
             group.assertNothingLost();
         }
     }
