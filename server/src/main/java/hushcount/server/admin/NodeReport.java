@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param incompatibleCallers the nodes and producers that it has lately refused for their release
  * @param diskFailed it has completed no write for a minute
  * @param sharedFiles the ids of those that its view names, and of which it has a sound copy
- * @param roomBytes how much further copies may take, as far as both its memory and its disk allow
+ * @param room how much further copies may take. The memory includes what open slots hold, since they give way, and is also all
+ *     that they may have. The disk's is negative once its reserve is in use.
  */
 public record NodeReport(
         String node,
@@ -22,7 +23,7 @@ public record NodeReport(
         boolean diskFailed,
         ClockOffset clock,
         NodeMemory memory,
-        long roomBytes,
+        Space room,
         List<String> sharedFiles,
         ControllerCopy controller,
         List<LedgerCopy> ledgers,
@@ -40,27 +41,26 @@ public record NodeReport(
     /**
      * A copy of a ledger shard.
      *
-     * @param ready past the restart gate, and it has either loaded its state or been told only to store
-     * @param decides it has its state, and applies the log
+     * @param ready past the restart gate, with its state loaded
      * @param members the group's committed members as this copy knows them; empty while they are changing
      * @param children the shards that were split from this one
-     * @param bytes the memory that its listeners take
+     * @param size what every copy of the shard takes. That is no memory, except on a day that an older format began.
+     * @param leadBytes the memory that its open slots take on the leader
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record LedgerCopy(
             int shard,
             boolean leader,
             boolean ready,
-            boolean decides,
             List<String> members,
             int sealedMinute,
             List<Integer> children,
             Seals seals,
-            long bytes,
+            Space size, long leadBytes,
             @Nullable String trouble) {
         /** The trouble of a copy whose load waits for memory. */
         public static final String PUT_OFF =
-                "this node lacks the memory to load the copy, so it only stores and votes; add nodes";
+                "this node lacks the memory to load the copy, so it only logs and votes; add nodes";
     }
 
     /**
@@ -131,7 +131,7 @@ public record NodeReport(
                 diskFailed,
                 clock,
                 memory,
-                roomBytes,
+                room,
                 sharedFiles,
                 controller,
                 ledgers,

@@ -22,6 +22,11 @@ public record MemoryShares(long machine) {
         return machine / 10 * 3;
     }
 
+    /** A ledger shard splits beyond this, so that a dead node's leads can be shared out, and each opens in a second or two. */
+    public long largestLead() {
+        return machine / 10;
+    }
+
     /** From here on the node refuses events, or it would soon be killed, and again after each restart. */
     public long listenersAndCounters() {
         return machine / 3 * 2;

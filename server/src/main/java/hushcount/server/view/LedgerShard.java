@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.wire.HashRange;
@@ -15,20 +16,15 @@ import org.jspecify.annotations.Nullable;
  *     a copy reports that child, the controller narrows the range and lists the child on the same nodes.
  * @param rescue the operator's latest order to go on from one surviving copy; it stays listed until the shard has
  *     three copies again
- * @param storing the one member, if any, that does not decide. It stores the log and votes.
  * @param lastRescue the serial of the latest such order, also once it has ended, for a node that missed it; 0 if there was none
  */
+@JsonIgnoreProperties("storing") // Stored formats 1 to 3 named a copy that applied nothing.
 public record LedgerShard(
         int id,
         HashRange range,
         Placement placement,
         int parent,
         int splitChild,
-        @Nullable Rescue rescue,
-        @Nullable String storing,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) long lastRescue) {
-    /** The copies that hold listeners in memory. A third only stores. */
-    public static final int DECIDING_COPIES = 2;
 
     public static final Comparator<LedgerShard> BY_RANGE =
             (a, b) -> Long.compareUnsigned(a.range().first(), b.range().first());
@@ -37,10 +33,9 @@ public record LedgerShard(
         lastRescue = rescue == null ? lastRescue : rescue.serial();
     }
 
-    /** A shard whose copies all decide. */
     public LedgerShard(
             int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {
-        this(id, range, placement, parent, splitChild, rescue, null, 0);
+        this(id, range, placement, parent, splitChild, rescue, 0);
     }
 
     /**
@@ -83,21 +78,16 @@ public record LedgerShard(
                 parent,
                 splitChild,
                 rescue,
-                moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null),
                 lastRescue);
     }
 
-    public LedgerShard withStoring(@Nullable String node) {
-        return new LedgerShard(id, range, placement, parent, splitChild, rescue, node, lastRescue);
-    }
 
     public LedgerShard withRescueEnded() {
-        return new LedgerShard(id, range, placement, parent, splitChild, null, storing, lastRescue);
+        return new LedgerShard(id, range, placement, parent, splitChild, null, lastRescue);
     }
 
-    /** All its copies decide until the split is done. */
     public LedgerShard splittingOff(int child) {
-        return new LedgerShard(id, range, placement, parent, child, null, null, lastRescue);
+        return new LedgerShard(id, range, placement, parent, child, null, lastRescue);
     }
 
     /**
@@ -108,8 +98,8 @@ public record LedgerShard(
         List<HashRange> ranges = range.split(2);
         long childsRescue = placement.members().size() == 1 ? lastRescue : 0;
         return List.of(
-                new LedgerShard(id, ranges.getFirst(), placement, parent, 0, null, storing, lastRescue),
-                new LedgerShard(splitChild, ranges.getLast(), placement, id, 0, null, storing, childsRescue));
+                new LedgerShard(id, ranges.getFirst(), placement, parent, 0, null, lastRescue),
+                new LedgerShard(splitChild, ranges.getLast(), placement, id, 0, null, childsRescue));
     }
 
     /** Whether the node has the one copy that the latest rescue goes on from, or the only copy of that one's child. */
@@ -119,7 +109,4 @@ public record LedgerShard(
                 : rescue.survivor().equals(node);
     }
 
-    public boolean isOnlyStoredBy(String node) {
-        return node.equals(storing);
-    }
 }

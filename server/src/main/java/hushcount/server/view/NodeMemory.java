@@ -3,7 +3,7 @@ package hushcount.server.view;
 import java.util.Optional;
 
 /**
- * How full a node's memory is. The three marks lie apart, so that a copy that has moved or unloaded does not come straight
+ * How full a node's memory is. The three marks lie apart, so that a copy that has moved does not come straight
  * back.
  *
  * @param shareBytes what the node is configured to count on
@@ -16,12 +16,12 @@ public record NodeMemory(long shareBytes, long spareBytes, long counterBytes) {
         return spareBytes - shareBytes / 8;
     }
 
-    /** The operator is warned, and copies move to nodes with room. */
+    /** The operator is warned, and counters' copies move to nodes with room. */
     public boolean nearlyFull() {
         return spareBytes < shareBytes / 10;
     }
 
-    /** Ledger copies are unloaded, before the node is full and their shards must refuse events. */
+    /** No further copy may arrive. */
     public boolean critical() {
         return spareBytes < shareBytes / 32;
     }

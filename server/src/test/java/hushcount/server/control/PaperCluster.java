@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import java.util.function.ToLongFunction;
+import hushcount.server.admin.Space;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
@@ -59,11 +61,7 @@ public final class PaperCluster {
     /** Nodes that are up, but whose ledger copies do not work. */
     public final Set<String> gated = new HashSet<>();
 
-    /** The nodes and shards of copies that were told to load, and have yet to finish. */
-    public final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
 
-    /** Those of the gated nodes whose deciding copies wait for memory. */
-    public final Set<String> putOff = new HashSet<>();
 
     final Map<String, NodeReport.ControllerCopy> controllerCopies = new HashMap<>();
     public final Map<String, NodeRelease> releases = new HashMap<>();
@@ -85,8 +83,14 @@ public final class PaperCluster {
     public final Set<String> crowded = new HashSet<>();
     public final Set<String> withoutSharedFiles = new HashSet<>();
 
-    /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
-    public final Map<String, Long> ledgerLimits = new HashMap<>();
+    /** For each node named, the memory that its counters leave. The others have plenty. */
+    public final Map<String, Long> spareMemory = new HashMap<>();
+
+    /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
+    public final Map<String, Long> diskLimits = new HashMap<>();
+
+    /** The memory that a ledger's leader needs. Every copy takes {@link #SHARD_BYTES} of disk. */
+    public ToLongFunction<LedgerShard> leadBytes = _ -> SHARD_BYTES;
 
     public ControllerState state;
     /** The counter shards whose copies lack a closed day. */
@@ -186,7 +190,7 @@ public final class PaperCluster {
         for (NodeAddress address : topology.roster().nodes()) {
             String node = address.id();
             if (!down.contains(node)) {
-                NodeMemory memory = memory(node);
+                NodeMemory memory = new NodeMemory(MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES), 0);
                 nodeReports.hear(
                         new NodeReport(
                                 node,
@@ -196,7 +200,7 @@ public final class PaperCluster {
                                 failedDisks.contains(node),
                                 ClockOffset.NONE,
                                 memory,
-                                crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
+                                crowded.contains(node) ? Space.NONE : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
                                 withoutSharedFiles.contains(node)
                                         ? List.of()
                                         : state.view().sharedFiles(),
@@ -254,21 +258,16 @@ public final class PaperCluster {
                 .toList();
     }
 
-    public NodeMemory memory(String node) {
-        if (!ledgerLimits.containsKey(node)) {
-            return new NodeMemory(MEMORY_BYTES, 100 * SHARD_BYTES, 0);
-        }
-        long deciding = state.topology().ledgers().stream()
-                .filter(shard -> shard.placement().heldBy(node) && !shard.isOnlyStoredBy(node))
-                .count();
-        return new NodeMemory(MEMORY_BYTES, ledgerLimits.get(node) - deciding * SHARD_BYTES, 0);
+    public long diskRoom(String node) {
+        long copies = state.topology().ledgers().stream().filter(shard -> shard.placement().heldBy(node)).count();
+        return diskLimits.getOrDefault(node, 1000 * SHARD_BYTES) - copies * SHARD_BYTES;
     }
 
     private LedgerCopy ledger(String node, LedgerShard shard) {
         List<String> members = committed(shard.placement());
         List<String> live = members.stream()
                 .filter(member -> !down.contains(member))
-                .sorted(Comparator.comparing(shard::isOnlyStoredBy))
+                
                 .toList();
         boolean leads = !restarted
                 && live.size() > members.size() / 2
@@ -278,14 +277,13 @@ public final class PaperCluster {
                 shard.id(),
                 leads,
                 !gated.contains(node),
-                !gated.contains(node) && !shard.isOnlyStoredBy(node) && !loading.contains(Map.entry(node, shard.id())),
                 members.stream()
                         .filter(member -> !leads || member.equals(node) || !leftOut.contains(member))
                         .toList(),
                 restarted ? 0 : state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
-                shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
+                new Space(0, SHARD_BYTES), leadBytes.applyAsLong(shard),
                 trouble(node));
     }
 
@@ -293,7 +291,7 @@ public final class PaperCluster {
         if (disproven.contains(node)) {
             return LedgerShard.Rescue.FAILED;
         }
-        return putOff.contains(node) ? LedgerCopy.PUT_OFF : gated.contains(node) ? "waiting" : null;
+        return  gated.contains(node) ? "waiting" : null;
     }
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {

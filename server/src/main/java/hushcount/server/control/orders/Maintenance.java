@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Marks nodes that the operator is about to stop. A marked node hands over what it leads, its shards' other copies load, and its
+ * Marks nodes that the operator is about to stop. A marked node hands over what it leads, and its
  * silence starts no rebuilding. A mark ends by itself, so that a forgotten one cannot leave shards with two copies for good.
  */
 public record Maintenance(ControllerState state, NodeReports nodeReports) {
@@ -100,10 +100,10 @@ public record Maintenance(ControllerState state, NodeReports nodeReports) {
             return Optional.of("is moving or splitting");
         }
         Optional<String> lagging = others(shard.placement())
-                .filter(node -> !reports(node, shard, LedgerCopy::decides) || nodeReports.isLeftOut(node, shard))
+                .filter(node -> !reports(node, shard, LedgerCopy::ready) || nodeReports.isLeftOut(node, shard))
                 .findFirst();
         if (lagging.isPresent()) {
-            return Optional.of("has yet to load and catch up on " + lagging.get() + ", which needs the memory for it");
+            return Optional.of("is catching up on " + lagging.get());
         }
         return others(shard.placement()).anyMatch(node -> reports(node, shard, LedgerCopy::leader))
                 ? Optional.empty()

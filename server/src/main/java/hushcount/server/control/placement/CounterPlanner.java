@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.admin.Space;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
  */
 public record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool pool) {
     private static final Throttle MOVES = new Throttle(8, 16, 2);
+
+/** The open day's files take about this many times a copy's table. */
+private static final int DISK_PER_MEMORY = 3;
 
     /** Adds shards until there are so many. They count nothing until a day's plan has them, and move at no cost until then. */
     public static ControllerState grow(ControllerState state, int counterShards) {
@@ -89,7 +93,7 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
             if (losesNothingByMoving(shard, placement.members())) {
-                Placement relieved = mover.relieve(placement, cargo(placement));
+                Placement relieved = mover.relieve(placement, cargo(placement), pool.forecast()::staysShortOfMemory);
                 placements.set(shard, mover.balance(relieved, cargo(placement)).orElse(relieved));
             }
         }
@@ -98,14 +102,14 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
 
     /** Counter shards are alike, so a copy takes an even part of what its node's counters take. */
     private Cargo cargo(Placement placement) {
-        return new Cargo(
-                1,
-                placement.members().stream()
+        long bytes = placement.members().stream()
                         .flatMap(node -> nodeReports.report(node).stream())
                         .mapToLong(report -> report.memory().counterBytes()
                                 / Math.max(1, report.counters().size()))
                         .max()
-                        .orElse(0));
+                        .orElse(0);
+// Even an empty copy needs a node that has memory left.
+return new Cargo(1, new Space(Math.max(1, bytes), DISK_PER_MEMORY * bytes));
     }
 
     private Placement settle(int counterShard, Placement placement, Mover mover) {

@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.admin.Space;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.identity.NodeAddress;
@@ -14,26 +15,25 @@ import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Chooses the next move for shards of one kind: repairs first, then relief for full memory, then evening out, a few copies per node at a time. */
+/** Chooses the next move for shards of one kind: repairs first, then relief for full nodes, then evening out, a few copies per node at a time. */
 final class Mover {
     /**
      * What a copy of a shard costs its node.
      *
      * @param weight its share of the work
-     * @param bytes the {@linkplain NodeReport#roomBytes room} that it takes now
+     * @param size the {@linkplain NodeReport#room room} that it takes now
      */
-    record Cargo(double weight, long bytes, boolean needsRoom) {
+    record Cargo(double weight, Space size, boolean needsRoom) {
         /** It is small, and a cluster needs it however full the nodes are. */
-        static final Cargo CONTROLLER = new Cargo(1, 0, false);
+        static final Cargo CONTROLLER = new Cargo(1, Space.NONE, false);
 
-        Cargo(double weight, long bytes) {
-            this(weight, bytes, true);
+/** A shard goes on growing. */
+static final double GROWTH = 1.25;
+
+        Cargo(double weight, Space size) { this(weight, size, true);
         }
 
-        /** A quarter more, since it goes on growing. */
-        long neededBytes() {
-            return bytes + bytes / 4;
-        }
+        Space needed() { return size.times(GROWTH); }
     }
 
     /**
@@ -41,7 +41,7 @@ final class Mover {
      *
      * @param arrivals copies that it fetches
      * @param sources moving shards that it already holds, and so may have to send
-     * @param reliefs moves, in or out, beyond which none begins for the sake of memory. Nodes that fill are busy too.
+     * @param reliefs moves, in or out, beyond which none begins for the sake of room. Nodes that fill are busy too.
      */
     record Throttle(int arrivals, int sources, int reliefs) {}
 
@@ -91,8 +91,8 @@ final class Mover {
     void countTraffic(Placement placement, Cargo cargo) {
         List<String> arriving = placement.arriving();
         if (!arriving.isEmpty()) {
-            forecast.promise(arriving, cargo.neededBytes());
-            placement.leaving().forEach(node -> forecast.release(node, cargo.bytes()));
+            forecast.promise(arriving, cargo.needed());
+            placement.leaving().forEach(node -> forecast.release(node, cargo.size()));
             placement.leaving().forEach(node -> departures.merge(node, 1, Integer::sum));
             arriving.forEach(node -> arrivals.merge(node, 1, Integer::sum));
             placement.members().stream().filter(nodeReports::up).forEach(node -> sources.merge(node, 1, Integer::sum));
@@ -100,7 +100,7 @@ final class Mover {
     }
 
     private boolean fits(String node, Cargo cargo) {
-        return !cargo.needsRoom() || forecast.fits(node, cargo.neededBytes());
+        return !cargo.needsRoom() || forecast.fits(node, cargo.needed());
     }
 
     private boolean isWelcome(String node, Cargo cargo) {
@@ -119,7 +119,7 @@ final class Mover {
                         || nodeReports
                                 .report(node)
                                 .filter(report -> report.diskNearlyFull()
-                                        || (cargo.needsRoom() && report.memory().critical()))
+                                        || (cargo.size().memoryBytes() > 0 && report.memory().critical()))
                                 .isPresent())
                 .toList();
     }
@@ -158,26 +158,23 @@ final class Mover {
     }
 
     /** Moves that member's copy to any node with room to spare, even if the zones or the loads become less even. */
-    Placement relieve(Placement placement, String from, Cargo cargo) {
+    private Placement moveOff(Placement placement, String from, Cargo cargo) {
         List<String> staying = without(placement.target(), from);
         return isSteady(placement) && departures.getOrDefault(from, 0) < throttle.reliefs()
                 ? loads.best(
                                 staying,
                                 node -> !node.equals(from)
                                         && !nodeReports.isSlowNewcomer(node)
-                                        && forecast.fitsEasily(node, cargo.neededBytes())
+                                        && forecast.fitsEasily(node, cargo.needed())
                                         && arrivals.getOrDefault(node, 0) < throttle.reliefs())
                         .map(node -> start(placement, new Move(staying, node), cargo))
                         .orElse(placement)
                 : placement;
     }
 
-    /** The same for a member whose memory is nearly full, and will be after the moves that are under way. */
-    Placement relieve(Placement placement, Cargo cargo) {
-        return placement.target().stream()
-                .filter(forecast::staysNearlyFull)
-                .findFirst()
-                .map(from -> relieve(placement, from, cargo))
+    /** The same for the first member that is short of room. */
+Placement relieve(Placement placement, Cargo cargo, Predicate<String> isShort) {
+return placement.target().stream().filter(isShort).findFirst().map(from -> moveOff(placement, from, cargo))
                 .orElse(placement);
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.store.MemoryShares;
+import hushcount.server.admin.Space;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
@@ -32,6 +34,9 @@ public final class Planner {
     private static final double WIDEST_FIRST_SHARE = 1.1;
     /** After that they are cut finer, since moves do not even out coarse shards as well as the first placement does. */
     private static final double WIDEST_SHARE = 2.0 / 3;
+
+/** No split for size leaves a shard with less, since each Raft group has a fixed cost. */
+private static final double NARROWEST_SHARE = 1.0 / 8;
     /** Splits happen as a minute ends, and its release waits for the slowest node. */
     private static final int MOST_SPLITS = 48;
 
@@ -80,11 +85,13 @@ public final class Planner {
     }
 
     private Cargo cargo(LedgerShard shard) {
-        long bytes = 0;
+        long memoryBytes = 0;
+        long diskBytes = 0;
         for (LedgerCopy copy : nodeReports.copiesOf(shard)) {
-            bytes = Math.max(bytes, copy.bytes());
+            memoryBytes = Math.max(memoryBytes, copy.size().memoryBytes());
+            diskBytes = Math.max(diskBytes, copy.size().diskBytes());
         }
-        return new Cargo(Placements.weight(shard), bytes);
+        return new Cargo(Placements.weight(shard), new Space(memoryBytes, diskBytes));
     }
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
@@ -129,30 +136,25 @@ public final class Planner {
             shards.addAll(settle(shard, mover));
         }
         releaseMovedCopies(shards);
-        StoringPlanner storing = new StoringPlanner(nodeReports, pool.forecast());
+        forecast());
         for (LedgerShard shard : shards) {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
-            storing.count(shard);
-            promiseWhatIsLoading(shard, cargo);
             if (shard.splitChild() != 0) {
                 splitting++;
-                pool.forecast().promise(shard.placement().members(), cargo.neededBytes() / 2);
+                pool.forecast().promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
                 mover.countTraffic(shard.placement(), cargo);
             }
         }
-        shards.replaceAll(
-                shard -> storing.unload(storing.load(shard, cargo(shard).neededBytes())));
         shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
-        LoadReserves reserves = new LoadReserves(shards, nodeReports);
-        // A missing copy matters more than a load that may never be needed, and the counters' repair is still to come.
-        if (state.topology().roster().nodes().stream().noneMatch(node -> nodeReports.gone(node.id()))) {
-            reserves.keepIn(pool.forecast());
-        }
-        shards.replaceAll(shard -> mayMove(shard) && shard.rescue() == null ? relieve(shard, mover, reserves) : shard);
+        shards.replaceAll(shard -> mayRelieve(shard)
+                ? shard.with(mover.relieve(shard.placement(), cargo(shard), pool.forecast()::staysShortOfDiskForLedgers))
+                : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
-        spreadLeaders(shards);
+        LeadPlanner leads = new LeadPlanner(shards, nodeReports, pool);
+        shards.replaceAll(shard -> mayRelieve(shard) ? leads.relieve(shard) : shard);
+        shards.replaceAll(shard -> healthy(shard) ? leads.balance(shard) : shard);
         return List.copyOf(shards);
     }
 
@@ -165,32 +167,17 @@ public final class Planner {
                     .flatMap(report -> report.ledgers().stream())
                     .filter(copy -> placements.containsKey(copy.shard())
                             && !placements.get(copy.shard()).heldBy(node.id()))
-                    .forEach(copy -> pool.forecast().release(node.id(), copy.bytes()));
+                    .forEach(copy -> pool.forecast().release(node.id(), copy.size()));
         }
     }
 
-    /** A node that has just started, or has just been told to load, reports room that its own copies will take. */
-    private void promiseWhatIsLoading(LedgerShard shard, Cargo cargo) {
-        for (String node : shard.placement().members()) {
-            if (!shard.isOnlyStoredBy(node)) {
-                pool.forecast().promise(List.of(node), cargo.bytes() - nodeReports.ledgerBytes(node, shard));
-            }
-        }
-    }
 
     private boolean mayMove(LedgerShard shard) {
         return nodeReports.isLed(shard) && shard.splitChild() == 0;
     }
 
-    /** Moving a storing copy frees no memory, so one moves only if its node could not load it. */
-    private LedgerShard relieve(LedgerShard shard, Mover mover, LoadReserves reserves) {
-        return shard.placement().target().stream()
-                .filter(node -> shard.isOnlyStoredBy(node)
-                        ? reserves.isLackedBy(node)
-                        : pool.forecast().staysNearlyFull(node))
-                .min(Comparator.comparing(shard::isOnlyStoredBy))
-                .map(from -> shard.with(mover.relieve(shard.placement(), from, cargo(shard))))
-                .orElse(shard);
+    private boolean mayRelieve(LedgerShard shard) {
+        return mayMove(shard) && shard.rescue() == null;
     }
 
     private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
@@ -249,17 +236,35 @@ public final class Planner {
             return shard.with(evener.get());
         }
         List<String> members = shard.placement().members();
-        // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
-        if (cargo.weight() * pool.forShards().size() <= widestShare() + Loads.TOLERANCE
+        // The halves share their files, and need room for their own until both have rewritten them.
+if (!(isTooWide(shard) || isTooLarge(shard))
                 || splitting >= MOST_SPLITS
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
-                || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.neededBytes()))) {
+                || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.needed()))) {
             return shard;
         }
         splitting++;
-        pool.forecast().promise(members, cargo.neededBytes() / 2);
+        pool.forecast().promise(members, cargo.needed().times(0.5));
         return shard.splittingOff(nextLedgerId++);
+    }
+
+    private boolean isTooWide(LedgerShard shard) {
+        return evenSharesOf(shard) > widestShare() + Loads.TOLERANCE;
+    }
+
+    /** Shards never merge, so one of a cluster that is far too small for its day is not cut up without end. */
+    private boolean isTooLarge(LedgerShard shard) {
+        long bytes = nodeReports.leadBytes(shard);
+        return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE
+                && shard.placement().members().stream()
+                        .flatMap(node -> nodeReports.report(node).stream())
+                        .anyMatch(report -> bytes > new MemoryShares(report.memory().shareBytes()).largestLead());
+    }
+
+    /** How many nodes' even shares of the listeners a shard owns. */
+    private double evenSharesOf(LedgerShard shard) {
+        return Placements.weight(shard) * pool.forShards().size();
     }
 
     private double widestShare() {
@@ -267,25 +272,6 @@ public final class Planner {
         return topology.ledgers().size() == topology.origin().shards().size() ? WIDEST_FIRST_SHARE : WIDEST_SHARE;
     }
 
-    private void spreadLeaders(List<LedgerShard> shards) {
-        Loads led = new Loads(pool.forShards());
-        shards.forEach(shard -> led.add(shard.placement().target().getFirst(), Placements.weight(shard)));
-        shards.replaceAll(shard -> {
-            List<String> members = shard.placement().target();
-            List<String> idlestFirst =
-                    members.stream().sorted(Comparator.comparingDouble(led::of)).toList();
-            double weight = Placements.weight(shard);
-            // While it straddles two cells, the order of its copies says which it is bound for.
-            if (!healthy(shard)
-                    || pool.cells().straddles(shard.placement())
-                    || led.of(members.getFirst()) - led.of(idlestFirst.getFirst()) <= weight + Loads.TOLERANCE) {
-                return shard;
-            }
-            led.add(members.getFirst(), -weight);
-            led.add(idlestFirst.getFirst(), weight);
-            return shard.with(Placement.on(idlestFirst));
-        });
-    }
 
     private boolean healthy(LedgerShard shard) {
         return !shard.placement().moving()

@@ -40,8 +40,6 @@ public final class NodeReports {
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Long> awaitedSince = new HashMap<>();
     private final Map<Integer, Long> ledAtMillis = new HashMap<>();
-    /** For each node that has a ledger copy out of service, since when it has had one. */
-    private final Map<String, Long> troubledSince = new HashMap<>();
 
     private final Stragglers stragglers = new Stragglers();
 
@@ -65,8 +63,7 @@ public final class NodeReports {
         if (awaitedSince.size() > roster.nodes().size()) {
             awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
             heard.keySet().retainAll(awaitedSince.keySet());
-            troubledSince.keySet().retainAll(awaitedSince.keySet());
-        }
+            }
     }
 
     /**
@@ -80,11 +77,6 @@ public final class NodeReports {
             report.ledgers().stream()
                     .filter(LedgerCopy::leader)
                     .forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
-            if (report.ledgers().stream().anyMatch(NodeReports::isOutOfService)) {
-                troubledSince.putIfAbsent(report.node(), nowMillis);
-            } else {
-                troubledSince.remove(report.node());
-            }
             stragglers.hear(report, nowMillis);
             heard.put(
                     report.node(),
@@ -127,19 +119,7 @@ public final class NodeReports {
         return !up(node) && (!awaitedSince.containsKey(node) || hasLasted(awaitedSince.get(node)));
     }
 
-    /** Whether a node's copy is stopped or gated, and not just for a moment. */
-    public boolean isBroken(String node, LedgerShard shard) {
-        return hasLasted(troubledSince.getOrDefault(node, nowMillis))
-                && ledger(node, shard.id()).filter(NodeReports::isOutOfService).isPresent();
-    }
 
-    /** Whether a node's copy waits for memory, and not just for a moment. */
-    public boolean isPutOff(String node, LedgerShard shard) {
-        return isBroken(node, shard)
-                && ledger(node, shard.id())
-                        .filter(copy -> LedgerCopy.PUT_OFF.equals(copy.trouble()))
-                        .isPresent();
-    }
 
     /** Whether the operator has said that the node may be stopped, and will be back. */
     public boolean isUnderMaintenance(String node) {
@@ -219,9 +199,9 @@ public final class NodeReports {
         return recent(node).map(last -> last.ledgers().get(shard));
     }
 
-    /** The memory that a node's copy takes; 0 if that is unknown. */
-    public long ledgerBytes(String node, LedgerShard shard) {
-        return ledger(node, shard.id()).map(LedgerCopy::bytes).orElse(0L);
+    /** The memory that a shard's leader needs, by the copy that reports the most; 0 if that is unknown. */
+    public long leadBytes(LedgerShard shard) {
+        return copiesOf(shard).stream().mapToLong(LedgerCopy::leadBytes).max().orElse(0);
     }
 
     public Optional<CounterCopy> counter(String node, int shard) {
@@ -300,9 +280,6 @@ public final class NodeReports {
         return lacks.size() == 1 && !lacks.getFirst().equals(DayRuns.NONE);
     }
 
-    private static boolean isOutOfService(LedgerCopy copy) {
-        return !copy.ready() && copy.trouble() != null;
-    }
 
     private long silentMillis(String node) {
         Heard last = heard.get(node);

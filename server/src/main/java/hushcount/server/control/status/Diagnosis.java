@@ -7,7 +7,7 @@ import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.admin.Status.Withheld;
-import hushcount.server.control.placement.LoadReserves;
+import hushcount.server.control.placement.LeadMemory;
 import hushcount.server.control.placement.Planner;
 import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.release.Agreement;
@@ -201,7 +201,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     }
 
     public List<String> problems() {
-        LoadReserves reserves = new LoadReserves(state.topology().ledgers(), nodeReports);
+        LeadMemory leads = LeadMemory.withFailures(state.topology().roster(), state.topology().ledgers(), nodeReports);
         return Stream.of(
                         incompatibleCallers(),
                         revokedMembers(),
@@ -213,7 +213,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                         leaderless(),
                         homeless(),
                         splitsThatWaitForTheTestClock(),
-                        state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id(), reserves)))
+                        state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id(), leads)))
                 .flatMap(problems -> problems)
                 .limit(MOST_PROBLEMS)
                 .toList();
@@ -333,7 +333,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return count > 1 ? " and " + (count - 1) + " more" : "";
     }
 
-    private Stream<String> problemsOf(String node, LoadReserves reserves) {
+    private Stream<String> problemsOf(String node, LeadMemory leads) {
         Optional<NodeReport> heard = nodeReports.report(node);
         if (heard.isEmpty()) {
             return nodeReports.isSilent(node) ? Stream.of(node + " is not answering") : Stream.of();
@@ -365,11 +365,11 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
-        if (reserves.isLackedBy(node)) {
-            problems.add(
-                    node
-                            + ": if a peer failed, it would lack the memory to load the ledger copies that it only stores; add nodes");
-        }
+        if (leads.isShortOn(node)) {
+problems.add(node + ": the ledgers that it leads do not fit its memory, so their verdicts wait for the disk; add nodes");
+} else if (leads.wouldBeShortAfterAFailureOn(node)) {
+problems.add(node + ": if another node or zone failed, the ledgers that it would lead would not fit its memory; add nodes");
+}
         if (heard.get().controller().trouble() != null) {
             problems.add(node + ", controller: " + heard.get().controller().trouble());
         }

@@ -54,24 +54,16 @@ class MaintenanceTest {
     }
 
     @Test
-    void theOtherCopiesLoadAndTheMarkedOneOnlyStoresOnceItLeadsNothing() {
+    void aStopWaitsUntilTheOtherCopiesHaveCaughtUpAndLead() {
         LedgerShard shard = cluster.state.topology().ledgers().getFirst();
-        String storing = Objects.requireNonNull(shard.storing());
-        String follower = shard.placement().members().stream()
-                .skip(1)
-                .filter(node -> !node.equals(storing))
-                .findFirst()
-                .orElseThrow();
-        cluster.loading.add(Map.entry(storing, shard.id()));
-        begin(follower);
+        String lagging = shard.placement().members().get(2);
+        cluster.gated.add(lagging);
+        begin(shard.placement().members().get(1));
         cluster.settle();
-        assertThat(storingOf(shard)).isNull();
-        assertThat(maintenance().describe().waitingFor())
-                .anyMatch(reason -> reason.startsWith("ledger " + shard.id() + " has yet to load"));
+        assertThat(maintenance().describe().waitingFor()).contains("ledger " + shard.id() + " is catching up on " + lagging);
 
-        cluster.loading.clear();
+        cluster.gated.clear();
         cluster.settle();
-        assertThat(storingOf(shard)).isEqualTo(follower);
         // The paper cluster's leaders never hand over.
         assertThat(maintenance().describe().waitingFor())
                 .isNotEmpty()
@@ -91,9 +83,6 @@ class MaintenanceTest {
         assertThat(cluster.placements()).anyMatch(placement -> placement.heldBy("n7"));
     }
 
-    private @Nullable String storingOf(LedgerShard shard) {
-        return cluster.state.topology().ledger(shard.id()).orElseThrow().storing();
-    }
 
     private void begin(String... nodes) {
         cluster.order(new AdminRequest.BeginMaintenance(List.of(nodes), HOUR));

@@ -1,0 +1,84 @@
+package hushcount.server.control.placement;
+
+import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.peer.NodeAddress;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Roster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * How the ledger shards that each node leads fit its memory, now and after a failure. Only a leader needs its listeners in
+ * memory. If they do not fit, its slots take turns on the disk, which costs time but no event.
+ */
+public final class LeadMemory {
+    /** A node or a zone, which may have the same name. */
+    private record Failure(boolean ofZone, String name) {}
+
+    private final NodeReports nodeReports;
+    private final Map<String, Long> ledBytes = new HashMap<>();
+    private final Map<String, Map<Failure, Long>> inheritedBytes = new HashMap<>();
+
+    LeadMemory(List<LedgerShard> shards, NodeReports nodeReports) {
+        this.nodeReports = nodeReports;
+        shards.forEach(shard -> add(leaderOf(shard), nodeReports.leadBytes(shard)));
+    }
+
+    /** Also works out what each node would inherit from every one node or zone that could fail. */
+    public static LeadMemory withFailures(Roster roster, List<LedgerShard> shards, NodeReports nodeReports) {
+        LeadMemory memory = new LeadMemory(shards, nodeReports);
+        Map<String, String> zones = roster.nodes().stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::zone));
+        for (LedgerShard shard : shards) {
+            String leader = memory.leaderOf(shard);
+            String zone = zones.getOrDefault(leader, "");
+            memory.bequeath(shard, new Failure(false, leader), leader::equals);
+            if (!zone.isEmpty()) {
+                memory.bequeath(shard, new Failure(true, zone), node -> zone.equals(zones.get(node)));
+            }
+        }
+        return memory;
+    }
+
+    public boolean isShortOn(String node) {
+        return spareBytes(node) < 0;
+    }
+
+    public boolean wouldBeShortAfterAFailureOn(String node) {
+        return inheritedBytes.getOrDefault(node, Map.of()).values().stream().anyMatch(bytes -> bytes > spareBytes(node));
+    }
+
+    /** The preferred leader while it works, since the lead is then on its way there, and otherwise the one that stands in. */
+    String leaderOf(LedgerShard shard) {
+        List<String> holders = shard.placement().holders();
+        String preferred = holders.getFirst();
+        return reports(preferred, shard, LedgerCopy::ready)
+                ? preferred
+                : holders.stream().filter(node -> reports(node, shard, LedgerCopy::leader)).findFirst().orElse(preferred);
+    }
+
+    long spareBytes(String node) {
+        return nodeReports.report(node).map(report -> report.room().memoryBytes()).orElse(0L) - ledBytes.getOrDefault(node, 0L);
+    }
+
+    void add(String node, long bytes) {
+        ledBytes.merge(node, bytes, Long::sum);
+    }
+
+    /** The planner evens the leads out among the survivors, so each is taken to get an equal part. */
+    private void bequeath(LedgerShard shard, Failure failure, Predicate<String> fails) {
+        List<String> members = shard.placement().target();
+        List<String> heirs = members.stream().filter(fails.negate().and(nodeReports::up)).toList();
+        if (2 * heirs.size() > members.size()) {
+            long part = nodeReports.leadBytes(shard) / heirs.size();
+            heirs.forEach(heir -> inheritedBytes.computeIfAbsent(heir, _ -> new HashMap<>()).merge(failure, part, Long::sum));
+        }
+    }
+
+    private boolean reports(String node, LedgerShard shard, Predicate<LedgerCopy> test) {
+        return nodeReports.ledger(node, shard.id()).filter(test).isPresent();
+    }
+}

@@ -1,0 +1,125 @@
+package hushcount.server.control.placement;
+
+import static hushcount.server.control.PaperCluster.MEMORY_BYTES;
+import static hushcount.server.control.PaperCluster.SHARD_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status.NodeStatus;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.status.Diagnosis;
+import hushcount.server.view.LedgerShard;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeadPlannerTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 9, 24})
+    void aNewClusterBeginsEvenAndStaysAsItIs(int nodes) {
+        PaperCluster cluster = new PaperCluster(nodes, nodes % 3 == 0 ? 3 : 0);
+
+        assertThat(leaders(cluster)).hasSize(nodes).doesNotHaveDuplicates();
+        assertThat(cluster.plan()).isFalse();
+    }
+
+    @Test
+    void aNodeThatIsShortGivesUpNoMoreLeadsThanItMustAndGetsThemBack() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        List<Set<String>> holders = holders(cluster);
+
+        giveRoomForLeads(cluster, "n1", 2.5);
+        cluster.settle();
+        assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(2);
+        assertThat(holders(cluster)).isEqualTo(holders);
+        assertThat(problems(cluster)).noneMatch(problem -> problem.contains("wait for the disk"));
+
+        cluster.spareMemory.clear();
+        cluster.settle();
+        assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(4);
+    }
+
+    @Test
+    void theSurvivorsShareADeadNodesLeadsIfOneCannotHoldThem() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        List.of("n1", "n2", "n3").forEach(node -> giveRoomForLeads(cluster, node, 6.1));
+        cluster.settle();
+        assertThat(problems(cluster)).isEmpty();
+
+        cluster.down.add("n1");
+        cluster.waitUntilGone();
+        assertThat(problems(cluster)).anyMatch(problem -> problem.contains("wait for the disk"));
+        cluster.settle();
+        assertThat(problems(cluster)).containsExactly("n1 is not answering");
+
+        cluster.down.clear();
+        cluster.settle();
+        assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(4);
+    }
+
+    @Test
+    void nodesThatAreEquallyShortKeepTheirLeadsAndAreNamed() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        List.of("n1", "n2", "n3").forEach(node -> giveRoomForLeads(cluster, node, 3));
+
+        assertThat(cluster.plan()).isFalse();
+        assertThat(problems(cluster)).hasSize(3).allMatch(problem -> problem.contains("wait for the disk"));
+    }
+
+    @Test
+    void noLeadGoesToACopyThatDoesNotWorkOrIsLeftOut() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        giveRoomForLeads(cluster, "n1", 1);
+        cluster.gated.add("n2");
+        cluster.leftOut.add("n3");
+
+        assertThat(cluster.plan()).isFalse();
+    }
+
+    @Test
+    void statusNamesANodeWithoutRoomToLoseAZone() {
+        PaperCluster cluster = withFourLeadsEach(6);
+        giveRoomForLeads(cluster, "n2", 5);
+
+        assertThat(cluster.plan()).isFalse();
+        assertThat(problems(cluster)).singleElement().asString().startsWith("n2: if another node or zone failed");
+    }
+
+    @Test
+    void aClusterThatIsFarTooSmallStopsSplitting() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        cluster.leadBytes = _ -> MEMORY_BYTES;
+        cluster.settle();
+
+        assertThat(cluster.state.topology().ledgers()).hasSize(24);
+    }
+
+    /** Each node's listeners take a quarter of its memory, for which its one shard splits twice. */
+    private static PaperCluster withFourLeadsEach(int nodes) {
+        PaperCluster cluster = new PaperCluster(nodes, 3);
+        cluster.leadBytes = shard -> (long) (Placements.weight(shard) * nodes * MEMORY_BYTES / 4);
+        cluster.settle();
+        assertThat(leaders(cluster)).hasSize(4 * nodes).filteredOn("n1"::equals).hasSize(4);
+        return cluster;
+    }
+
+    /** An eighth of the memory is never room. */
+    private static void giveRoomForLeads(PaperCluster cluster, String node, double leads) {
+        cluster.spareMemory.put(node, MEMORY_BYTES / 8 + (long) (leads * MEMORY_BYTES / 16));
+    }
+
+    private static List<String> leaders(PaperCluster cluster) {
+        return cluster.state.topology().ledgers().stream().map(shard -> shard.placement().target().getFirst()).toList();
+    }
+
+    private static List<Set<String>> holders(PaperCluster cluster) {
+        return cluster.state.topology().ledgers().stream().map(shard -> Set.copyOf(shard.placement().holders())).toList();
+    }
+
+    private static List<String> problems(PaperCluster cluster) {
+        return new Diagnosis(cluster.state, cluster.nodeReports).problems();
+    }
+}
