@@ -9,6 +9,7 @@ import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.witness.FoundingPermit;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.node.Services;
 import hushcount.server.peer.Peers;
 import hushcount.server.read.release.Releases;
@@ -259,7 +260,7 @@ final class SimulatedNode {
                     (members, others, _) -> peers.know(members, others),
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
                     HeapLender.UNLIMITED,
-                    world.judgeOnce,
+                    LedgerLimits.TINY,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));

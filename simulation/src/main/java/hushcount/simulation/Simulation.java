@@ -2,7 +2,6 @@ package hushcount.simulation;
 
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
-import hushcount.server.ledger.LedgerLimits;
 import hushcount.simulation.machine.Log;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,12 +53,7 @@ public final class Simulation {
 
     /** The journal gets the faults, the violations and the nodes' logs, dated by simulated time. */
     public static Outcome run(Scenario scenario, Consumer<String> journal) {
-        return run(scenario, LedgerLimits.ifSwitchedOn().isPresent(), journal);
-    }
-
-    /** The same, with the ledger whose leader alone judges if {@code judgesOnce} is set. */
-    public static Outcome run(Scenario scenario, boolean judgesOnce, Consumer<String> journal) {
-        World world = new World(scenario, judgesOnce, journal);
+        World world = new World(scenario, journal);
         Simulation simulation = new Simulation(world);
         try (var _ = new Log(world.scheduler, line -> simulation.read(line, journal))) {
             world.scheduler.run(world.outside, simulation::play);

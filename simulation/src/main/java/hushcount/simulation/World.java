@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.ledger.LedgerLimits;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Network;
 import hushcount.simulation.machine.Scheduler;
@@ -11,7 +10,6 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,9 +20,6 @@ import java.util.random.RandomGenerator;
 /** What the parts of one run share. */
 final class World {
     final Scenario scenario;
-    /** If the nodes use the ledger whose leader alone judges. */
-    final Optional<LedgerLimits> judgeOnce;
-
     final Scheduler scheduler;
     final SplittableRandom random;
     final Network network;
@@ -40,8 +35,7 @@ final class World {
         void run() throws IOException, InterruptedException;
     }
 
-    World(Scenario scenario, boolean judgesOnce, Consumer<String> journal) {
-        this.judgeOnce = judgesOnce ? Optional.of(LedgerLimits.TINY) : Optional.empty();
+    World(Scenario scenario, Consumer<String> journal) {
         this.scenario = scenario;
         this.journal = journal;
         scheduler = new Scheduler(scenario.seed(), scenario.start());

@@ -32,11 +32,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one ledger shard. */
-final class Copy implements FeedServer.Source, Load {
+final class Copy implements FeedServer.Source {
     /** About a second's applying. */
     private static final long MOST_UNAPPLIED_BYTES = 64 << 20;
 
-    final ShardMachine machine;
+    final UpgradingMachine machine;
     final Replica replica;
     final Proposer proposer;
     final PlacementReconciler reconciler;
@@ -46,13 +46,11 @@ final class Copy implements FeedServer.Source, Load {
 
     private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
-    /** A copy that goes from storing to deciding, or back, stays so. */
-    private volatile boolean ready;
 
     Copy(
             Environment env,
             LedgerShard shard,
-            ShardMachine machine,
+            UpgradingMachine machine,
             Replica replica,
             LeaderFitness fitness,
             Runnable wakeLeader) {
@@ -63,11 +61,6 @@ final class Copy implements FeedServer.Source, Load {
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
 
-    /** The machine, if it is of the kind that judges as it applies, and so loads, unloads and prepares its splits. */
-    Optional<LedgerMachine> inMemory() {
-        return machine instanceof LedgerMachine whole ? Optional.of(whole) : Optional.empty();
-    }
-
     @Override
     public Outbox outbox() {
         return machine.outbox();
@@ -76,47 +69,6 @@ final class Copy implements FeedServer.Source, Load {
     @Override
     public Optional<String> leader() {
         return replica.leaderHint();
-    }
-
-    @Override
-    public LedgerShard shard() {
-        return shard;
-    }
-
-    @Override
-    public Stage stage() {
-        Stage stage = switch (replica.status().role()) {
-            case STOPPED, GATED -> Stage.OUT;
-            case STORING, LOADING -> Stage.LOADS;
-            case FOLLOWER -> Stage.FOLLOWS;
-            case LEADER -> Stage.LEADS;
-        };
-        return stage != Stage.OUT && storesOnly() ? Stage.STORES : stage;
-    }
-
-    @Override
-    public long heldBytes() {
-        return machine.listenerBytes();
-    }
-
-    @Override
-    public long putOffBytes() {
-        return inMemory().map(LedgerMachine::putOffBytes).orElse(0L);
-    }
-
-    @Override
-    public boolean storesOnly() {
-        return machine.storesOnly();
-    }
-
-    @Override
-    public void giveUp() {
-        inMemory().ifPresent(LedgerMachine::giveUp);
-    }
-
-    @Override
-    public void takeUp() {
-        inMemory().ifPresent(LedgerMachine::takeUp);
     }
 
     /**
@@ -179,14 +131,6 @@ final class Copy implements FeedServer.Source, Load {
         return machine.fenceFloor() < orderedFloor();
     }
 
-    /**
-     * Whether the node's memory keeps it from leading. Only a leader needs its slots open, so moving the lead is the cure. A copy
-     * that judges as it applies is unloaded instead.
-     */
-    boolean lacksMemoryToLead(Capacity capacity) {
-        return inMemory().isEmpty() && !capacity.hasMemory();
-    }
-
     /** Whether it has taken on more than it has worked off, so that a takeover here would be slow. */
     boolean isBehind() {
         return machine.isBehind() || (machine.keepsStateInFiles() && replica.unappliedBytes() > MOST_UNAPPLIED_BYTES);
@@ -211,13 +155,12 @@ final class Copy implements FeedServer.Source, Load {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
         Role role = status.role();
-        boolean decides = (role == Role.FOLLOWER || role == Role.LEADER) && standing != null;
-        ready = putOffBytes() == 0 && (decides || role == Role.STORING || (ready && role == Role.LOADING));
+        boolean ready = (role == Role.FOLLOWER || role == Role.LEADER) && standing != null;
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
                 ready,
-                decides,
+                ready,
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
@@ -247,13 +190,13 @@ final class Copy implements FeedServer.Source, Load {
         if (!status.problem().isEmpty()) {
             return status.problem();
         }
-        if (putOffBytes() > 0) {
+        if (machine.waitsForMemory()) {
             return NodeReport.LedgerCopy.PUT_OFF;
         }
         if (rescueProof.hasFailed(shard)) {
             return LedgerShard.Rescue.FAILED;
         }
-        return memoryHasRoom || machine.storesOnly()
+        return memoryHasRoom || !(replica.isLeader() || machine.judgesAsItApplies())
                 ? conflict
                 : "listeners and keys fill this node's memory, so the shard takes no events; add nodes";
     }

@@ -12,6 +12,7 @@ import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.ChecksummedInput;
@@ -41,14 +42,19 @@ import org.jspecify.annotations.Nullable;
  * to the outbox. A snapshot is the small {@link Committed} state and hard links to those files, so loading reads next to
  * nothing, and slots are opened afterwards as they are needed.
  */
-sealed class EffectsMachine implements ShardMachine, ErasableEntries permits UpgradingMachine {
+sealed class EffectsMachine implements ReplicatedMachine, ErasableEntries, AutoCloseable permits UpgradingMachine {
     private static final String STATE_FILE = "committed";
     private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
     private static final byte[] APPLIED = {1};
     static final byte[] NOT_APPLIED = {};
 
     /** What the machine needs of its node. None of these may wait for the machine. */
-    interface Surroundings extends SnapshotRoom {
+    interface Surroundings {
+        /** Whether another node's snapshot of that size may be copied. Its room on the disk is kept until the copy has ended. */
+        boolean admitsCopy(int shard, long bytes, long replacedBytes);
+
+        void copyEnded(int shard);
+
         void chunkAdded();
 
         /** The standing shows a new seal, whose sum a release waits for. */
@@ -114,53 +120,52 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         outbox = new Outbox(setting.env, setting.directory.resolve("outbox"));
     }
 
-    @Override
-    public Proposer.Log logOn(Replica feeding) {
+    /** How a leader logs through this machine, which that replica feeds. */
+    Proposer.Log logOn(Replica feeding) {
         replica = feeding;
         return entry -> Optional.ofNullable(loaded)
                 .map(state -> state.judge.submit(entry))
                 .orElseGet(this::notLeader);
     }
 
-    @Override
-    public boolean beginsAt(Origin other) {
+    boolean beginsAt(Origin other) {
         return setting.origin.firstMinute() == other.firstMinute();
     }
 
-    @Override
-    public Outbox outbox() {
+    Outbox outbox() {
         return outbox;
     }
 
-    @Override
-    public @Nullable Standing standing() {
+    /** Null while the machine has no state. */
+    @Nullable
+    Standing standing() {
         return standing;
     }
 
-    @Override
-    public long fenceFloor() {
+    /** No batch with a lower try number is judged. */
+    long fenceFloor() {
         return fenceFloor;
     }
 
-    @Override
-    public long listenerBytes() {
+    /** The memory that listeners take now. */
+    long listenerBytes() {
         return slotBytes();
     }
 
-    @Override
-    public long neededBytes() {
+    /** The memory that they would take if this copy led. */
+    long neededBytes() {
         Loaded state = loaded;
         return state == null ? 0 : state.judge.neededBytes();
     }
 
-    @Override
-    public long imageBytes() {
+    /** About what the next snapshot will write. */
+    long imageBytes() {
         Loaded state = loaded;
         return state == null ? 0 : state.files.pendingBytes();
     }
 
-    @Override
-    public boolean isBehind() {
+    /** Whether its files have so much upkeep waiting that the shard should take no more events. */
+    boolean isBehind() {
         Loaded state = loaded;
         return state != null && setting.limits.isBehind(state.files, state.judge.neededBytes());
     }
@@ -178,9 +183,8 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         return slotAllowance > 0;
     }
 
-    /** A follower without an allowance stays cold, so nothing would be gained by waiting for it. */
-    @Override
-    public boolean isWarmingUp() {
+    /** Whether a lead should wait while it opens its slots. A follower without an allowance stays cold, so none waits for that. */
+    boolean isWarmingUp() {
         Loaded state = loaded;
         return state != null && hasAllowance() && !state.judge.isWarm();
     }
@@ -195,8 +199,8 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         }
     }
 
-    @Override
-    public void keepFrom(int day) {
+    /** See {@link Horizon#firstKeptDay}. */
+    void keepFrom(int day) {
         Loaded state = loaded;
         if (firstKeptDay.getAndAccumulate(day, Math::max) < day && state != null) {
             state.judge.review();
@@ -330,8 +334,8 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         surroundings.copyEnded(shard);
     }
 
-    @Override
-    public boolean lacksDisk() {
+    /** Whether the last snapshot that was offered did not fit on the disk. */
+    boolean lacksDisk() {
         return lacksDisk;
     }
 

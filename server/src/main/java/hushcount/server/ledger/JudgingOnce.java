@@ -4,7 +4,6 @@ import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** What a node's {@link EffectsMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class JudgingOnce implements AutoCloseable {
@@ -65,15 +63,10 @@ final class JudgingOnce implements AutoCloseable {
         upkeep.start();
     }
 
-    EffectsMachine newMachine(
-            Origin origin,
-            int shard,
-            Path folder,
-            EffectsMachine.Surroundings surroundings,
-            Scratch olderIds,
-            long mostUndoBytes) {
+    UpgradingMachine newMachine(
+            Origin origin, int shard, Path folder, EffectsMachine.Surroundings surroundings, Upgrade upgrade) {
         var setting = new EffectsMachine.Setting(env, genesis, origin, shard, folder, surroundings, threads, limits);
-        return new UpgradingMachine(setting, olderIds, mostUndoBytes);
+        return new UpgradingMachine(setting, upgrade);
     }
 
     void filesGrew() {
@@ -86,12 +79,10 @@ final class JudgingOnce implements AutoCloseable {
         List<SlotMemory.Claim> claims = new ArrayList<>();
         long budgetBytes = memory.roomBytes();
         for (Copy copy : copies) {
-            if (copy.machine instanceof EffectsMachine machine) {
-                machines.add(machine);
-                claims.add(
-                        new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
-                budgetBytes += machine.slotBytes();
-            }
+            EffectsMachine machine = copy.machine;
+            machines.add(machine);
+            claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
+            budgetBytes += machine.slotBytes();
         }
         long[] allowances = SlotMemory.divide(budgetBytes, claims);
         for (int at = 0; at < allowances.length; at++) {
@@ -114,9 +105,8 @@ final class JudgingOnce implements AutoCloseable {
         if (copies.isEmpty()) {
             firstDayWithoutCopies = Math.max(firstDayWithoutCopies, remembered);
         }
-        List<EffectsMachine> machines = copies.stream()
-                .flatMap(copy -> copy.machine instanceof EffectsMachine machine ? Stream.of(machine) : Stream.empty())
-                .toList();
+        List<UpgradingMachine> machines =
+                copies.stream().map(copy -> copy.machine).toList();
         machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
         int day = machines.stream().mapToInt(EffectsMachine::firstKeptDay).min().orElse(firstDayWithoutCopies);
         if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
@@ -133,7 +123,7 @@ final class JudgingOnce implements AutoCloseable {
         IOException failure = null;
         for (Copy copy : copies) {
             try {
-                mayBeMore |= copy.machine instanceof EffectsMachine machine && machine.tendFiles();
+                mayBeMore |= copy.machine.tendFiles();
             } catch (IOException e) {
                 failure = e;
             }

@@ -27,7 +27,6 @@ final class Leads implements AutoCloseable {
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
-    private final Splits splits;
     private final Capacity capacity;
     private final Lease lease;
     private final Worker worker;
@@ -42,14 +41,12 @@ final class Leads implements AutoCloseable {
             ClusterView cluster,
             ClusterClock clock,
             Map<Integer, Copy> copies,
-            Splits splits,
             Capacity capacity,
             Lease lease) {
         self = peers.self();
         this.cluster = cluster;
         this.clock = clock;
         this.copies = copies;
-        this.splits = splits;
         this.capacity = capacity;
         this.lease = lease;
         worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
@@ -104,7 +101,7 @@ final class Leads implements AutoCloseable {
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
-                boolean takesEvents = capacity.hasDisk() && lease.holds() && !copy.lacksMemoryToLead(capacity);
+                boolean takesEvents = capacity.hasDisk() && lease.holds() && capacity.hasMemory();
                 if (copy.proposer.isStrained() || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
@@ -138,11 +135,6 @@ final class Leads implements AutoCloseable {
                     : null;
         }
         return new Proposer.Orders(
-                time.getAsLong(),
-                disputed,
-                disputedLater,
-                barrier.awaitedMillis(),
-                openDays,
-                splits.childToSplitOff(copy));
+                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), openDays, copy.shard.splitChild());
     }
 }

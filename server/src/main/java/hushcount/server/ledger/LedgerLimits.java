@@ -1,7 +1,6 @@
 package hushcount.server.ledger;
 
 import hushcount.server.ledger.files.ShardFiles;
-import java.util.Optional;
 
 /** The sizes at which a copy's files and its judging do their work. */
 public record LedgerLimits(
@@ -14,22 +13,10 @@ public record LedgerLimits(
             new hushcount.server.ledger.files.Limits(1 << 10, 1 << 10, 6 << 10, 4),
             new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4));
 
-    private static final String SWITCH = "HUSHCOUNT_JUDGE_ONCE";
-
     /** Effects that wait for the disk take heap. */
     private static final long MOST_PENDING_BYTES = 32 << 20;
 
     private static final long MOST_SPARE_TAIL_BYTES = 64 << 20;
-
-    /**
-     * The default limits if this process's environment has {@code HUSHCOUNT_JUDGE_ONCE=1}, which makes a node use the ledger whose
-     * leader alone judges. That takes less processor time and memory, and recovers in seconds. It is off because that ledger is
-     * unfinished, and a node that has used it cannot go back. Turn it on only to test it, on all nodes of a cluster.
-     * journal/judging-once.md says what is left to do.
-     */
-    public static Optional<LedgerLimits> ifSwitchedOn() {
-        return "1".equals(System.getenv(SWITCH)) ? Optional.of(DEFAULT) : Optional.empty();
-    }
 
     /**
      * Whether upkeep has fallen so far behind that the shard should take no more events. Effects that no checkpoint has taken in

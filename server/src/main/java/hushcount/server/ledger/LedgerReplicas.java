@@ -3,7 +3,6 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.ledger.leader.LeaderFitness;
-import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
@@ -44,7 +43,7 @@ final class LedgerReplicas {
     private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
 
     interface Machines {
-        ShardMachine create(Origin origin, int shard, Path directory);
+        UpgradingMachine create(Origin origin, int shard, Path directory);
     }
 
     private final Environment env;
@@ -53,9 +52,7 @@ final class LedgerReplicas {
     private final Path directory;
     private final RaftHost raft;
     private final Map<Integer, Copy> copies;
-    private final LedgerMachine.Surroundings surroundings;
     private final LeaderFitness fitness;
-    private final NeededCopies needed;
     private final Runnable wakeLeader;
     /** Removals go on in the background, since a restore that is under way cannot be cut short. */
     private final Map<Integer, CompletableFuture<Void>> leaving = new HashMap<>();
@@ -74,21 +71,17 @@ final class LedgerReplicas {
             Machines machines,
             String self,
             LeaderFitness fitness,
-            NeededCopies needed,
             Path directory,
             RaftHost raft,
             Map<Integer, Copy> copies,
-            LedgerMachine.Surroundings surroundings,
             Runnable wakeLeader) {
         this.env = env;
         this.machines = machines;
         this.self = self;
         this.fitness = fitness;
-        this.needed = needed;
         this.directory = directory;
         this.raft = raft;
         this.copies = copies;
-        this.surroundings = surroundings;
         this.wakeLeader = wakeLeader;
         children = new NewChildren(directory, copies);
     }
@@ -204,7 +197,6 @@ final class LedgerReplicas {
             // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
             LOG.info("Removing any copy of ledger {} that this node has from before its rescue", shard.id());
             leave(shard.id(), copies.remove(shard.id()), false);
-            surroundings.claimFirstState(shard.id()).ifPresent(Ledger::close);
         } else if (shard.rescue() != null && shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
             try {
@@ -221,14 +213,10 @@ final class LedgerReplicas {
     private Replica open(View view, LedgerShard shard) {
         Topology topology = view.topology();
         Copy copy = copies.get(shard.id());
-        ShardMachine machine = copy != null
+        UpgradingMachine machine = copy != null
                 ? copy.machine
                 : machines.create(
                         topology.origin(), shard.id(), scratchIn(directory).resolve("shard-" + shard.id()));
-        needed.follow(shard);
-        if (machine instanceof LedgerMachine inMemory) {
-            inMemory.setStoresOnly(shard.isOnlyStoredBy(self));
-        }
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty(view, shard), machine);
         // Counters may need its rows for published minutes. Only declare-moved lets it count again.
         if (view.progress().holds().contains(Progress.Hold.COPIED)

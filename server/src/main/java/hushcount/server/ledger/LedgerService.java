@@ -5,7 +5,6 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
-import hushcount.server.ledger.state.Ledger;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -38,7 +37,7 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's ledgers: joins their parts, and has the thread that keeps the right copies and may wait for the disk. {@link
- * Leads} and {@link Splits} have one each.
+ * Leads} has one that never waits.
  */
 public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
@@ -52,24 +51,18 @@ public final class LedgerService implements AutoCloseable {
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
-    private final LoadGuard loads;
     private final DiskGuard disk;
-    private final Scratch ids;
-    private final Optional<JudgingOnce> once;
+    private final Upgrade upgrade;
+    private final JudgingOnce once;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
-    private final Splits splits;
     private final PeerCapacity room;
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
 
-    /**
-     * Starts at once. The directory must be on the same file system as Raft's, which links to files in it.
-     *
-     * @param judgeOnce see {@link LedgerLimits#ifSwitchedOn}
-     */
+    /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
             Environment env,
             Genesis genesis,
@@ -79,7 +72,7 @@ public final class LedgerService implements AutoCloseable {
             ClusterView cluster,
             ClusterClock clock,
             DiskGuard disk,
-            Optional<LedgerLimits> judgeOnce,
+            LedgerLimits limits,
             PrometheusRegistry registry) {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
@@ -97,31 +90,24 @@ public final class LedgerService implements AutoCloseable {
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
+                        .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
-                        .filter(copy -> !copy.lacksMemoryToLead(capacity) && !copy.machine.isWarmingUp())
+                        .filter(copy -> !copy.machine.isWarmingUp())
                         .map(copy -> copy.replica));
-        splits = new Splits(env, peers.self(), copies, cluster, clock);
-        NeededCopies needed = new NeededCopies(env, peers.self(), new PeerLoads(env, peers, copies.values())::stage);
-        loads = new LoadGuard(env, needed, capacity::memory, capacity::survivableBytes);
         this.disk = disk;
-        ids = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
-        leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
-        once = judgeOnce.map(
-                limits -> new JudgingOnce(env, genesis, limits, raft, cluster, clock, directory, copies.values()));
+        Scratch olderIds = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
+        upgrade = new Upgrade(env, peers.self(), olderIds, capacity);
+        leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
+        once = new JudgingOnce(env, genesis, limits, raft, cluster, clock, directory, copies.values());
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
-                (origin, shard, folder) -> once.isPresent()
-                        ? once.get().newMachine(origin, shard, folder, surroundings, ids, mostUndoBytes())
-                        : new LedgerMachine(env, genesis, origin, shard, folder, ids, surroundings, mostUndoBytes()),
+                (origin, shard, folder) -> once.newMachine(origin, shard, folder, surroundings, upgrade),
                 peers.self(),
                 fitness,
-                needed,
                 directory,
                 raft,
                 copies,
-                surroundings,
                 leads::wake);
         intake = new Intake(
                 cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
@@ -163,7 +149,7 @@ public final class LedgerService implements AutoCloseable {
     }
 
     public NodeMemory memory() {
-        return loads.memory();
+        return capacity.memory();
     }
 
     /** The node's counters need memory too, and only refusing events stops them from growing. */
@@ -207,8 +193,7 @@ public final class LedgerService implements AutoCloseable {
             copy.proposer.close();
             copy.machine.close();
         }
-        splits.close();
-        once.ifPresent(JudgingOnce::close);
+        once.close();
     }
 
     private boolean isUnderMaintenance(String node) {
@@ -225,11 +210,7 @@ public final class LedgerService implements AutoCloseable {
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        ids.forgetFailure();
-        loads.review(copies.values().stream()
-                .filter(copy -> copy.inMemory().isPresent())
-                .toList());
-        divideMemory();
+        once.divideMemory(capacity.memory());
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
         if (view == null) {
@@ -247,18 +228,10 @@ public final class LedgerService implements AutoCloseable {
             }
         }
         replicas.follow(view);
+        upgrade.guardMemory(copies);
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
-    }
-
-    private void divideMemory() {
-        once.ifPresent(shards -> shards.divideMemory(capacity.memory()));
-    }
-
-    /** A node writes one snapshot at a time. */
-    private long mostUndoBytes() {
-        return Math.min(env.maxHeapBytes() / 16, 512 << 20);
     }
 
     private List<Integer> shardsBehind() {
@@ -278,22 +251,19 @@ public final class LedgerService implements AutoCloseable {
         return capacity.hasMemory()
                 ? List.of()
                 : copies.values().stream()
-                        .filter(copy -> copy.inMemory().isPresent() && !copy.machine.storesOnly())
+                        .filter(copy -> copy.machine.judgesAsItApplies())
                         .map(copy -> copy.shard.id())
                         .toList();
     }
 
     private void measure() {
-        if (loads.keepsAShardWaiting()) {
-            capacity.makeRoomForLoad();
-        }
         capacity.measure(
                 copyBytes(),
                 copies.values().stream()
                         .mapToLong(copy -> copy.machine.imageBytes())
                         .summaryStatistics(),
                 copies.values().stream()
-                        .filter(copy -> copy.inMemory().isPresent() && !copy.machine.storesOnly())
+                        .filter(copy -> copy.machine.judgesAsItApplies())
                         .mapToLong(copy -> copy.replica.unappliedBytes())
                         .sum());
         if (capacity.needsShortLogs()) {
@@ -301,7 +271,7 @@ public final class LedgerService implements AutoCloseable {
         }
     }
 
-    private final class Surroundings implements LedgerMachine.Surroundings, EffectsMachine.Surroundings {
+    private final class Surroundings implements EffectsMachine.Surroundings {
         private final RaftHost raft;
 
         Surroundings(RaftHost raft) {
@@ -311,16 +281,6 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void chunkAdded() {
             feedServer.wake();
-        }
-
-        @Override
-        public boolean admitsLoad(int shard, long bytes) {
-            return splits.hasFirstState(shard) || loads.admits(shard, bytes);
-        }
-
-        @Override
-        public void loadEnded(int shard) {
-            loads.release(shard);
         }
 
         @Override
@@ -337,12 +297,12 @@ public final class LedgerService implements AutoCloseable {
         public void mayLead() {
             leads.wake();
             // A new leader's slots come before those of the node's followers.
-            once.ifPresent(_ -> upkeep.wake());
+            upkeep.wake();
         }
 
         @Override
         public void filesGrew() {
-            once.ifPresent(JudgingOnce::filesGrew);
+            once.filesGrew();
         }
 
         @Override
@@ -359,25 +319,9 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
-        public void childBorn(int child, Path snapshot, Ledger state) throws IOException {
-            splits.keepFirstState(child, state);
-            childBorn(child, snapshot);
-        }
-
-        @Override
         public void childBorn(int child, Path snapshot) throws IOException {
             raft.seed(child, snapshot);
             cluster.reportSoon();
-        }
-
-        @Override
-        public boolean holdsChild(int child) throws IOException {
-            return raft.isSeeded(child);
-        }
-
-        @Override
-        public Optional<Ledger> claimFirstState(int child) {
-            return splits.claimFirstState(child);
         }
     }
 }

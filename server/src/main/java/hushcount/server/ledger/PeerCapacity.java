@@ -53,8 +53,8 @@ final class PeerCapacity {
     }
 
     /**
-     * For a leader that has room itself; never blocks. No deciding copy may be out of memory, since its node would be
-     * killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
+     * For a leader that has room itself; never blocks. No copy that judges an older format's day may be out of memory, since
+     * its node would be killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
      * sealing. Likewise a copy may fall behind, if a majority keeps up, so that one of them can take over promptly.
      */
     boolean onOtherNodes(int shard, Placement placement) {

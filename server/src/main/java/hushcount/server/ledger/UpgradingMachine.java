@@ -10,7 +10,6 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
@@ -26,22 +25,18 @@ import org.jspecify.annotations.Nullable;
  * place. It then hands over, and is only asked for ids until its days pass the horizon. Without one, this class adds nothing.
  */
 final class UpgradingMachine extends EffectsMachine {
-    private final Scratch scratch;
-    private final long mostUndoBytes;
+    private final Upgrade upgrade;
     private volatile @Nullable OlderLedger older;
+    /** From the order to unload until the next load is admitted. */
+    private volatile boolean lacksMemory;
 
-    /**
-     * @param scratch takes the older ledger's archived ids
-     * @param mostUndoBytes the heap that its events may take while a snapshot is being written
-     */
-    UpgradingMachine(Setting setting, Scratch scratch, long mostUndoBytes) {
+    UpgradingMachine(Setting setting, Upgrade upgrade) {
         super(setting);
-        this.scratch = scratch;
-        this.mostUndoBytes = mostUndoBytes;
+        this.upgrade = upgrade;
     }
 
     @Override
-    public Proposer.Log logOn(Replica replica) {
+    Proposer.Log logOn(Replica replica) {
         Proposer.Log judgingFirst = super.logOn(replica);
         return entry -> olderJudge() == null && !beginsOlderDay(entry.rules())
                 ? judgingFirst.add(entry)
@@ -49,17 +44,17 @@ final class UpgradingMachine extends EffectsMachine {
     }
 
     @Override
-    public long listenerBytes() {
+    long listenerBytes() {
         return super.listenerBytes() + olderBytes();
     }
 
     @Override
-    public long neededBytes() {
+    long neededBytes() {
         return super.neededBytes() + olderBytes();
     }
 
     @Override
-    public long imageBytes() {
+    long imageBytes() {
         OlderLedger present = older;
         return super.imageBytes() + (present == null ? 0 : present.imageBytes());
     }
@@ -67,6 +62,41 @@ final class UpgradingMachine extends EffectsMachine {
     @Override
     public boolean keepsStateInFiles() {
         return older == null;
+    }
+
+    /** Whether every event makes it take more memory, even as a follower. */
+    boolean judgesAsItApplies() {
+        return olderJudge() != null;
+    }
+
+    boolean waitsForMemory() {
+        return upgrade.loads.keepsWaiting(setting.shard());
+    }
+
+    /** Makes the replica start again, which drops the state and loads it only when it fits. */
+    void unloadOlder() {
+        lacksMemory = true;
+    }
+
+    @Override
+    public void check() throws IOException {
+        if (lacksMemory) {
+            throw new IOException("this node lacks the memory for a day that an older version began");
+        }
+        super.check();
+    }
+
+    @Override
+    public boolean mayLoad(Optional<Path> snapshot) throws IOException {
+        if (snapshot.map(OlderLedger::isIn).orElse(lacksMemory)) {
+            close();
+            long bytes = snapshot.isPresent() ? OlderLedger.bytesToLoad(snapshot.get(), upgrade.scratch) : 0;
+            if (!upgrade.loads.admits(setting.shard(), bytes)) {
+                return false;
+            }
+        }
+        lacksMemory = false;
+        return true;
     }
 
     @Override
@@ -77,10 +107,14 @@ final class UpgradingMachine extends EffectsMachine {
             forgetOlderDays();
             return answer;
         }
+        check();
         if (isBlank()) {
             close();
             Origin.Shard first = setting.firstShard().orElseThrow();
-            begin(OlderLedger.empty(setting.genesis(), scratch, setting.origin(), first, mostUndoBytes), null);
+            begin(
+                    OlderLedger.empty(
+                            setting.genesis(), upgrade.scratch, setting.origin(), first, upgrade.mostUndoBytes),
+                    null);
         }
         OlderLedger judge = olderJudge();
         return judge == null ? NOT_APPLIED : applyOlder(judge, entry);
@@ -104,16 +138,26 @@ final class UpgradingMachine extends EffectsMachine {
     }
 
     @Override
+    public void reset() throws IOException {
+        upgrade.loads.release(setting.shard());
+        super.reset();
+    }
+
+    @Override
     public void restore(Path snapshot) throws IOException {
         close();
-        OlderLedger found = OlderLedger.isIn(snapshot)
-                ? OlderLedger.read(setting.genesis(), scratch, snapshot, mostUndoBytes)
-                : null;
-        if (found != null && !isIn(snapshot)) {
-            begin(found, snapshot);
-        } else {
-            older = found;
-            load(snapshot);
+        try {
+            OlderLedger found = OlderLedger.isIn(snapshot)
+                    ? OlderLedger.read(setting.genesis(), upgrade.scratch, snapshot, upgrade.mostUndoBytes)
+                    : null;
+            if (found != null && !isIn(snapshot)) {
+                begin(found, snapshot);
+            } else {
+                older = found;
+                load(snapshot);
+            }
+        } finally {
+            upgrade.loads.release(setting.shard());
         }
     }
 
@@ -154,7 +198,7 @@ final class UpgradingMachine extends EffectsMachine {
         return isLoaded() ? null : older;
     }
 
-    private long olderBytes() {
+    long olderBytes() {
         OlderLedger present = older;
         return present == null ? 0 : present.listenerBytes();
     }

@@ -81,7 +81,7 @@ public final class Node implements AutoCloseable {
                 peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
-                LedgerLimits.ifSwitchedOn(),
+                LedgerLimits.DEFAULT,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));

@@ -89,7 +89,7 @@ public final class Services implements AutoCloseable {
             AddressBook addressBook,
             Raft replicas,
             HeapLender heap,
-            Optional<LedgerLimits> judgeOnce,
+            LedgerLimits limits,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -118,7 +118,7 @@ public final class Services implements AutoCloseable {
                             .map(View::progress)
                             .orElse(null));
             ledger = running.keep(new LedgerService(
-                    env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, judgeOnce, metrics));
+                    env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, limits, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));

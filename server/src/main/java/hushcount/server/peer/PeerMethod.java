@@ -50,8 +50,6 @@ public final class PeerMethod {
     public static final int LEDGER_STAMINA = 32;
     /** Whether a node has the disk and memory for more events. */
     public static final int ROOM = 33;
-    /** How far a node's ledger copies have loaded. */
-    public static final int LEDGER_LOADS = 36;
 
     /** Credit for rows from a node's outboxes, answered once it has some. */
     public static final int ROWS = 40;

@@ -7,9 +7,11 @@ import static hushcount.server.ledger.Fixtures.NOON;
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.privacy.RuleVersions;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.peer.Peers;
@@ -58,9 +60,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     final MemoryNetwork network;
     volatile long freeBytes = Long.MAX_VALUE;
 
-    /** For the nodes that start from now on. */
-    Optional<LedgerLimits> judgeOnce;
-
+    private final LedgerLimits limits;
     private final Environment env;
     private final Hosts hosts;
     private final Path root;
@@ -68,26 +68,26 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     /** On real Raft. */
     BareLedgers(Path root, List<String> members) throws IOException {
-        this(root, members, LedgerLimits.ifSwitchedOn());
+        this(root, members, LedgerLimits.DEFAULT);
     }
 
-    BareLedgers(Path root, List<String> members, Optional<LedgerLimits> judgeOnce) throws IOException {
+    BareLedgers(Path root, List<String> members, LedgerLimits limits) throws IOException {
         this(
                 Environment.SYSTEM,
                 (directory, peers, copier) -> new RatisHost(directory, peers, copier, new PrometheusRegistry()),
                 root,
                 members,
-                judgeOnce);
+                limits);
     }
 
     /** Starts those nodes, with shard 1 on all of them. */
     BareLedgers(Environment env, Hosts hosts, Path root, List<String> members) throws IOException {
-        this(env, hosts, root, members, LedgerLimits.ifSwitchedOn());
+        this(env, hosts, root, members, LedgerLimits.DEFAULT);
     }
 
-    private BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, Optional<LedgerLimits> judgeOnce)
+    private BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, LedgerLimits limits)
             throws IOException {
-        this.judgeOnce = judgeOnce;
+        this.limits = limits;
         this.env = env;
         this.hosts = hosts;
         network = new MemoryNetwork(env);
@@ -101,6 +101,21 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         for (String member : members) {
             start(member);
         }
+    }
+
+    /** Their first day has the first stored format's cap rule, so the older formats' judge runs it. */
+    static BareLedgers onAnOlderDay(Path root, List<String> members) throws IOException {
+        BareLedgers ledgers = new BareLedgers(root, List.of(), LedgerLimits.TINY);
+        Calibration usual = Fixtures.rules(DAY, CAPS).calibration();
+        Day older = day(DAY, Calibration.of(usual.parameters(), RuleVersions.FIRST));
+        ledgers.publish(
+                topology(2, List.of(new LedgerShard(1, HashRange.ALL, Placement.on(members), 0, 0, null))),
+                new Schedule(2, NOON, 0, List.of(older, day(DAY + 1, CAPS))),
+                ledgers.current().progress());
+        for (String member : members) {
+            ledgers.start(member);
+        }
+        return ledgers;
     }
 
     void start(String id) throws IOException {
@@ -120,7 +135,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 views,
                 new TestClock(0, () -> current().progress()),
                 new DiskGuard(() -> freeBytes, 0),
-                judgeOnce,
+                limits,
                 new PrometheusRegistry());
         nodes.put(id, new Node(copier, raft, service));
     }
@@ -227,8 +242,11 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     }
 
     private static Day day(int number, Caps caps) {
-        DayPlan plan = new DayPlan(
-                number, Fixtures.rules(number, caps).calibration(), new DaySecret("%064x".formatted(number)));
+        return day(number, Fixtures.rules(number, caps).calibration());
+    }
+
+    private static Day day(int number, Calibration calibration) {
+        DayPlan plan = new DayPlan(number, calibration, new DaySecret("%064x".formatted(number)));
         return new Day(plan, Duration.ofHours(1), Duration.ofMinutes(5), false, null);
     }
 }

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The ledger whose leader alone judges, on real Raft and real files. Each listener may play a track twice a day. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class JudgingOnceTest {
-    private static final Optional<LedgerLimits> ONCE = Optional.of(LedgerLimits.TINY);
     private static final List<String> THREE = List.of("a", "b", "c");
     private static final int MIDNIGHT = Minutes.firstOf(DAY + 1);
     private static final int HORIZON = MIDNIGHT + 60;
@@ -43,7 +41,7 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void idsAndCapsSurviveATakeoverAndARestartOfAll() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE, ONCE)) {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             String leader = leaderOf(ledgers);
             ledgers.stop(leader);
@@ -60,7 +58,7 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void aMoveCopiesTheFiles() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"), ONCE)) {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"), LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             assertAcknowledged(ledgers, 1, plays(2, HORIZON));
             ledgers.start("d");
@@ -79,7 +77,7 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void aCopyWhoseFilesHaveRottedIsRefilled() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE, ONCE)) {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             assertAcknowledged(ledgers, 1, plays(2, HORIZON));
             ledgers.stop("a");
@@ -100,7 +98,7 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void aChildGoesOnFromItsParentsFiles() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"), ONCE)) {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"), LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             assertAcknowledged(ledgers, 1, plays(2, HORIZON));
 
@@ -117,7 +115,7 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void followersStayWarmOnlyWhileThereIsRoom() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE, ONCE)) {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             LedgerService follower = ledgers.on("c");
             until(() -> follower.listenerBytes() > 0);
@@ -134,7 +132,7 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void aCopyWithoutALeaderDestroysItsKeysOnTime() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE, ONCE)) {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             ledgers.stop("b");
             ledgers.stop("c");
@@ -149,12 +147,11 @@ class JudgingOnceTest {
     @Test
     @Lengthy
     void anOlderFormatsDayFinishesUnderItsOldJudgeAndItsIdsOutliveIt() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"), Optional.empty())) {
+        try (BareLedgers ledgers = BareLedgers.onAnOlderDay(root, List.of("a"))) {
             int evening = MIDNIGHT - 2;
             until(() -> leads(ledgers, "a"));
             passTo(ledgers, evening);
             assertAcknowledged(ledgers, 1, plays(1, evening));
-            ledgers.judgeOnce = ONCE;
             restart(ledgers, List.of("a"));
 
             assertAll(ledgers, 1, plays(1, evening), Verdict.DUPLICATE);

@@ -18,14 +18,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A ledger whose leader alone judges erases by destroying keys, which a copy can do in any state. */
+/** A ledger erases by destroying keys, which a copy can do in any state. */
 class KeyErasureTest {
     private static final List<String> NODES = List.of("a", "b", "c");
     private static final long LISTENER = 0x0123_4567_89ab_cdefL;
@@ -43,7 +42,7 @@ class KeyErasureTest {
     /** The first day has enough effects for files beside the log, and a listener has reached a cap on the second. */
     @BeforeEach
     void countOnTwoDays() throws IOException {
-        ledgers = new BareLedgers(root, NODES, Optional.of(LedgerLimits.TINY));
+        ledgers = new BareLedgers(root, NODES, LedgerLimits.TINY);
         ledgers.send(1, OLD);
         ledgers.send(
                 1,

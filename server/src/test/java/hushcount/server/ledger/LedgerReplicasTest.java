@@ -27,8 +27,7 @@ class LedgerReplicasTest {
     @Test
     void aRemovalThatWaitsForARestoreHoldsUpNoOther(@TempDir Path root) throws Exception {
         stored.addAll(Set.of(1L, 2L));
-        var replicas = new LedgerReplicas(
-                Environment.SYSTEM, null, "a", null, null, root, host(), new HashMap<>(), null, () -> {});
+        var replicas = new LedgerReplicas(Environment.SYSTEM, null, "a", null, root, host(), new HashMap<>(), () -> {});
         try (BareLedgers views = new BareLedgers(root, List.of())) {
             views.place(new LedgerShard(2, HashRange.ALL, Placement.on(List.of("b")), 0, 0, null));
 

@@ -69,11 +69,6 @@ public final class Proposer {
     public interface Log {
         /** Completes once all that is committed, with the verdicts of each batch. Fails as {@link Replica#propose} does. */
         CompletableFuture<List<Verdicts>> add(Entry entry);
-
-        /** Logs the events themselves, for the copies to judge as they apply them. */
-        static Log ofEvents(Replica replica) {
-            return entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer);
-        }
     }
 
     private final Environment env;

@@ -66,6 +66,12 @@ public final class OlderLedger implements AutoCloseable {
         return Files.exists(LedgerFile.in(snapshot));
     }
 
+    /** About the memory that reading a snapshot takes. Its archived ids go to the disk as far as that has room. */
+    public static long bytesToLoad(Path snapshot, Scratch scratch) throws IOException {
+        long archived = ArchivedBytes.read(snapshot);
+        return Math.max(0, Files.size(LedgerFile.in(snapshot)) - archived) + scratch.overflowOf(archived);
+    }
+
     public static OlderLedger read(Genesis genesis, Scratch scratch, Path snapshot, long mostUndoBytes)
             throws IOException {
         return new OlderLedger(LedgerFile.read(genesis, scratch, LedgerFile.in(snapshot)), mostUndoBytes);
@@ -154,7 +160,11 @@ public final class OlderLedger implements AutoCloseable {
             unfinished = ledger.image();
             return unfinished;
         });
-        return () -> write(image, snapshot);
+        long archivedBytes = locked(ledger::archivedBytes);
+        return () -> {
+            write(image, snapshot);
+            ArchivedBytes.write(snapshot, archivedBytes);
+        };
     }
 
     /** Writes an image of this ledger, such as a split's, and closes it. */

@@ -41,8 +41,11 @@ class ProposerTest {
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     private long wallMillis = T0;
     private final Replica replica = replicaThatNeverCommits();
-    private final Proposer proposer =
-            new Proposer(withStagedWallClock(), replica, Proposer.Log.ofEvents(replica), () -> {});
+    private final Proposer proposer = new Proposer(
+            withStagedWallClock(),
+            replica,
+            entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+            () -> {});
 
     @Test
     void aLonePartGoesAtOnceAndThoseBehindItMerge() {

@@ -1,10 +1,11 @@
-package hushcount.server.ledger;
+package hushcount.server.ledger.legacy;
 
 import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** A snapshot's note of how much of it is archived ids, which a load puts on the disk if that has room. */
@@ -23,10 +24,13 @@ final class ArchivedBytes {
         }
     }
 
+    /** 0 if the note is missing or damaged. The snapshot's own check finds the damage. */
     static long read(Path snapshot) throws IOException {
-        Path file = snapshot.resolve(FILE);
-        return Files.exists(file)
-                ? ByteBuffer.wrap(AtomicFile.read(file, FORMAT)).getLong()
-                : 0;
+        try {
+            return ByteBuffer.wrap(AtomicFile.read(snapshot.resolve(FILE), FORMAT))
+                    .getLong();
+        } catch (NoSuchFileException | DamagedFileException e) {
+            return 0;
+        }
     }
 }
