@@ -1,5 +1,6 @@
 package hushcount.bench.scale;
 
+import hushcount.server.admin.Space;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
@@ -30,7 +31,7 @@ import java.util.stream.IntStream;
 /** A node's real link to the controller, with imagined shards that close each minute the moment it ends. */
 final class StandInNode implements AutoCloseable {
     private static final long ROOM_BYTES = 1 << 30;
-    private static final NodeMemory MEMORY = new NodeMemory(ROOM_BYTES, ROOM_BYTES, 0);
+    private static final NodeMemory MEMORY = new NodeMemory(new Space(ROOM_BYTES, ROOM_BYTES), new Space(ROOM_BYTES, ROOM_BYTES), 0);
 
     private final String self;
     private final PeerNetwork peers;
@@ -87,7 +88,7 @@ final class StandInNode implements AutoCloseable {
                     false,
                     ClockOffset.NONE,
                     MEMORY,
-                    ROOM_BYTES,
+                    new Space(ROOM_BYTES, ROOM_BYTES),
                     List.of(),
                     NodeReport.ControllerCopy.WORKING,
                     List.of(),
@@ -103,7 +104,7 @@ final class StandInNode implements AutoCloseable {
                 false,
                 ClockOffset.NONE,
                 MEMORY,
-                ROOM_BYTES,
+                new Space(ROOM_BYTES, ROOM_BYTES),
                 view.sharedFiles(),
                 NodeReport.ControllerCopy.WORKING,
                 topology.ledgers().stream()
@@ -123,12 +124,10 @@ final class StandInNode implements AutoCloseable {
                 shard.id(),
                 members.getFirst().equals(self),
                 true,
-                !shard.isOnlyStoredBy(self),
                 members,
                 over,
                 List.of(),
-                seals,
-                0,
+                seals, Space.NONE, 0,
                 null);
     }
 

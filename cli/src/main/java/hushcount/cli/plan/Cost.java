@@ -40,7 +40,7 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
                 ? options.keys
                 : Math.min(counted, (double) KEYS_PER_LISTENER * audience.listeners());
         double peak = options.peak != null ? options.peak : Collections.max(outlook.eventsByHour()) / 3600.0;
-        double ledgers = LedgerShard.DECIDING_COPIES * state.memoryBytes();
+        double ledgers =  state.memoryBytes();
         double counters = COPIES * keys * MEMORY_PER_KEY;
         int cores = (int) Math.ceil(peak / EVENTS_A_SECOND_PER_CORE);
 

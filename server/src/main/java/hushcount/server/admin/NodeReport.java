@@ -56,7 +56,8 @@ public record NodeReport(
             int sealedMinute,
             List<Integer> children,
             Seals seals,
-            Space size, long leadBytes,
+            Space size,
+            long leadBytes,
             @Nullable String trouble) {
         /** The trouble of a copy whose load waits for memory. */
         public static final String PUT_OFF =

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 final class Capacity {
 
     /** A copy's snapshot and log take up to this many times its image. */
-    private static final int DISK_PER_IMAGE = 3;
+    static final int DISK_PER_IMAGE = 3;
     /** The smallest events take about twice as many bytes in a log as in a table. */
     private static final int LOG_PER_MEMORY = 2;
 
@@ -25,8 +25,6 @@ final class Capacity {
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
     private volatile long largestImageBytes;
-    /** Archived ids are in an image and in a scratch file, but not in memory. */
-    private volatile double diskPerMemory = DISK_PER_IMAGE;
     /** What the process's footprint leaves for listeners, those that it holds included. */
     private volatile long mostListenerBytes = Long.MAX_VALUE;
 
@@ -50,8 +48,6 @@ final class Capacity {
         mostListenerBytes = copyBytes.getSum() + footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
         long largest = Math.max(0, imageBytes.getMax());
         largestImageBytes = largest;
-        long archived = Math.max(0, imageBytes.getSum() - copyBytes.getSum());
-        diskPerMemory = DISK_PER_IMAGE + (DISK_PER_IMAGE + 1.0) * archived / Math.max(1, copyBytes.getSum());
         // Only a snapshot shortens a log, and it is written beside the last one.
         disk.alsoReserve(largest + largest / 2);
         hasDisk = disk.hasRoom();
@@ -79,9 +75,8 @@ final class Capacity {
         return disk.roomBytes() < DISK_PER_IMAGE * largestImageBytes;
     }
 
-    /** The memory of the largest further copy that would fit. */
-    long roomBytes() {
-        return Math.max(0, Math.min(memory().roomBytes(), (long) (disk.roomBytes() / diskPerMemory)));
+    long diskRoomBytes() {
+        return disk.roomBytes();
     }
 
     /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */

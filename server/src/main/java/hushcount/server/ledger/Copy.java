@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.admin.Space;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
@@ -160,12 +161,12 @@ final class Copy implements FeedServer.Source {
                 shard.id(),
                 replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
                 ready,
-                ready,
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
                 standing == null || view == null ? Seals.NONE : seals(standing, view.progress()),
-                machine.neededBytes(),
+                new Space(machine.olderBytes(), machine.diskBytes()),
+                machine.neededBytes() - machine.olderBytes(),
                 trouble(status, memoryHasRoom));
     }
 

@@ -158,6 +158,12 @@ sealed class EffectsMachine implements ReplicatedMachine, ErasableEntries, AutoC
         return state == null ? 0 : state.judge.neededBytes();
     }
 
+    /** What its listeners' files take. */
+    long diskBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.files.diskBytes();
+    }
+
     /** About what the next snapshot will write. */
     long imageBytes() {
         Loaded state = loaded;

@@ -3,6 +3,7 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.Space;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.peer.PeerMethod;
@@ -138,9 +139,12 @@ public final class LedgerService implements AutoCloseable {
                         && copy.leader().isPresent());
     }
 
-    /** See {@link NodeReport#roomBytes}. */
-    public long roomBytes() {
-        return capacity.roomBytes();
+    /** See {@link NodeReport#room}. */
+    public Space room() {
+        long slotBytes = copies.values().stream()
+                .mapToLong(copy -> copy.machine.slotBytes())
+                .sum();
+        return new Space(Math.max(0, memory().roomBytes() + slotBytes), capacity.diskRoomBytes());
     }
 
     /** The memory that this node's copies take for their listeners. */

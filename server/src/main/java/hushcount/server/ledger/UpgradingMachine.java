@@ -54,6 +54,12 @@ final class UpgradingMachine extends EffectsMachine {
     }
 
     @Override
+    long diskBytes() {
+        OlderLedger present = older;
+        return super.diskBytes() + (present == null ? 0 : Capacity.DISK_PER_IMAGE * present.imageBytes());
+    }
+
+    @Override
     long imageBytes() {
         OlderLedger present = older;
         return super.imageBytes() + (present == null ? 0 : present.imageBytes());

@@ -181,7 +181,7 @@ public final class Services implements AutoCloseable {
                 diskProbe.hasFailed(),
                 clockOffset(),
                 ledger.memory(),
-                ledger.roomBytes(),
+                ledger.room(),
                 soundSharedFiles(),
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),

@@ -24,9 +24,6 @@ public interface RaftHost extends AutoCloseable {
      */
     void seed(long groupId, Path prepared) throws IOException;
 
-    /** Whether a sound seed or a later state of the group is durable here, so that seeding would add nothing. Reads it through. */
-    boolean isSeeded(long groupId) throws IOException;
-
     /**
      * Notes durably that this node has never taken part in a group, and so can have forgotten no promise in it. Its first start
      * then needs no answers from the others, and a majority is enough to begin.

@@ -26,7 +26,7 @@ public record ReplicaStatus(
         GATED,
         /** Past the gate, so it stores and votes, but still reading its snapshot and log. */
         LOADING,
-        
+
         FOLLOWER,
         LEADER
     }

@@ -29,7 +29,6 @@ public interface ReplicatedMachine {
     /** Replaces all state with that of a group that has applied nothing. */
     void reset() throws IOException;
 
-
     /** Asked often, and may overlap other calls. Throws if the machine has found on its own that it must be loaded again. */
     default void check() throws IOException {}
 
@@ -49,7 +48,6 @@ public interface ReplicatedMachine {
         return true;
     }
 
-
     /**
      * Asked on any thread before another node's snapshot is copied, which will replace that much of the replica's files. While
      * it is false, the copy does not begin. Otherwise {@link #copyEnded} follows.
@@ -59,10 +57,6 @@ public interface ReplicatedMachine {
     }
 
     default void copyEnded() {}
-
-
-
-
 
     /** The part of a snapshot that is written on another thread while entries are applied. It ends before any restore. */
     @FunctionalInterface

@@ -25,6 +25,8 @@ public record LedgerShard(
         Placement placement,
         int parent,
         int splitChild,
+        @Nullable Rescue rescue,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long lastRescue) {
 
     public static final Comparator<LedgerShard> BY_RANGE =
             (a, b) -> Long.compareUnsigned(a.range().first(), b.range().first());
@@ -71,16 +73,8 @@ public record LedgerShard(
     }
 
     public LedgerShard with(Placement moved) {
-        return new LedgerShard(
-                id,
-                range,
-                moved,
-                parent,
-                splitChild,
-                rescue,
-                lastRescue);
+        return new LedgerShard(id, range, moved, parent, splitChild, rescue, lastRescue);
     }
-
 
     public LedgerShard withRescueEnded() {
         return new LedgerShard(id, range, placement, parent, splitChild, null, lastRescue);
@@ -108,5 +102,4 @@ public record LedgerShard(
                 ? placement.members().equals(List.of(node))
                 : rescue.survivor().equals(node);
     }
-
 }

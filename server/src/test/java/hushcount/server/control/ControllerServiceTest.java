@@ -124,11 +124,6 @@ class ControllerServiceTest {
         public void seed(long groupId, Path prepared) {}
 
         @Override
-        public boolean isSeeded(long groupId) {
-            return false;
-        }
-
-        @Override
         public void expectNew(long groupId) {}
 
         @Override

@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import java.util.function.ToLongFunction;
-import hushcount.server.admin.Space;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
@@ -17,6 +15,7 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.admin.Space;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.placement.Planner;
 import hushcount.server.control.release.Agreement;
@@ -36,7 +35,6 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +59,6 @@ public final class PaperCluster {
     public final Set<String> down = new HashSet<>();
     /** Nodes that are up, but whose ledger copies do not work. */
     public final Set<String> gated = new HashSet<>();
-
-
 
     final Map<String, NodeReport.ControllerCopy> controllerCopies = new HashMap<>();
     public final Map<String, NodeRelease> releases = new HashMap<>();
@@ -200,7 +197,9 @@ public final class PaperCluster {
                                 failedDisks.contains(node),
                                 ClockOffset.NONE,
                                 memory,
-                                crowded.contains(node) ? Space.NONE : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
+                                crowded.contains(node)
+                                        ? Space.NONE
+                                        : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
                                 withoutSharedFiles.contains(node)
                                         ? List.of()
                                         : state.view().sharedFiles(),
@@ -259,16 +258,17 @@ public final class PaperCluster {
     }
 
     public long diskRoom(String node) {
-        long copies = state.topology().ledgers().stream().filter(shard -> shard.placement().heldBy(node)).count();
+        long copies = state.topology().ledgers().stream()
+                .filter(shard -> shard.placement().heldBy(node))
+                .count();
         return diskLimits.getOrDefault(node, 1000 * SHARD_BYTES) - copies * SHARD_BYTES;
     }
 
     private LedgerCopy ledger(String node, LedgerShard shard) {
         List<String> members = committed(shard.placement());
-        List<String> live = members.stream()
-                .filter(member -> !down.contains(member))
-                
-                .toList();
+        List<String> live =
+                members.stream().filter(member -> !down.contains(member)).toList();
+
         boolean leads = !restarted
                 && live.size() > members.size() / 2
                 && live.getFirst().equals(node)
@@ -283,7 +283,8 @@ public final class PaperCluster {
                 restarted ? 0 : state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
-                new Space(0, SHARD_BYTES), leadBytes.applyAsLong(shard),
+                new Space(0, SHARD_BYTES),
+                leadBytes.applyAsLong(shard),
                 trouble(node));
     }
 
@@ -291,7 +292,7 @@ public final class PaperCluster {
         if (disproven.contains(node)) {
             return LedgerShard.Rescue.FAILED;
         }
-        return  gated.contains(node) ? "waiting" : null;
+        return gated.contains(node) ? "waiting" : null;
     }
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {

@@ -234,7 +234,7 @@ class LedgerServiceTest {
 
             ledgers.on("b").shareMemory(() -> 0, () -> true);
             until(() -> ledgers.copy("b", 1)
-                    .filter(copy -> copy.decides() && copy.bytes() > 0)
+                    .filter(copy -> copy.ready() && copy.leadBytes() > 0)
                     .isPresent());
         }
     }
@@ -380,7 +380,8 @@ class LedgerServiceTest {
     void copiesThatSleptThroughARescueDoNotComeBack() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event writtenOff = new Event(2, 2, T0, "x");
             ledgers.send(1, writtenOff);
@@ -409,7 +410,8 @@ class LedgerServiceTest {
     void norDoesTheChildThatTheySplitOff() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(100, 1, T0, "x"));
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event writtenOff = new Event(userOfUpperHalf(), 2, T0, "x");
             ledgers.send(1, writtenOff);
@@ -472,7 +474,8 @@ class LedgerServiceTest {
     void theOtherCopiesOutlastASurvivorThatLacksARelease() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event missed = new Event(2, 2, T0, "x");
             ledgers.send(1, missed);
@@ -502,7 +505,8 @@ class LedgerServiceTest {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             Event ordinary = new Event(1, 1, T0, "x");
             ledgers.send(1, ordinary);
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event early = new Event(2, 2, T0 + 10 * Minutes.MILLIS, "x");
             until(() -> Stream.of("a", "b")

@@ -7,6 +7,7 @@ import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.admin.Space;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.NodeMemory;
@@ -118,7 +119,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 false,
                 ClockOffset.NONE,
                 new NodeMemory(1, 1, 0),
-                0,
+                Space.NONE,
                 List.of(),
                 NodeReport.ControllerCopy.WORKING,
                 List.of(),

@@ -98,10 +98,6 @@ public final class ModelHost implements RaftHost {
                 .ifPresent(replica -> replica.snapshots().seedArrived());
     }
 
-    @Override
-    public boolean isSeeded(long groupId) throws IOException {
-        return StoredReplica.isSeeded(files(groupId));
-    }
 
     @Override
     public void expectNew(long groupId) throws IOException {

@@ -1,7 +1,7 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.admin.Space;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.admin.Space;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 public record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool pool) {
     private static final Throttle MOVES = new Throttle(8, 16, 2);
 
-/** The open day's files take about this many times a copy's table. */
-private static final int DISK_PER_MEMORY = 3;
+    /** The open day's files take about this many times a copy's table. */
+    private static final int DISK_PER_MEMORY = 3;
 
     /** Adds shards until there are so many. They count nothing until a day's plan has them, and move at no cost until then. */
     public static ControllerState grow(ControllerState state, int counterShards) {
@@ -103,13 +103,13 @@ private static final int DISK_PER_MEMORY = 3;
     /** Counter shards are alike, so a copy takes an even part of what its node's counters take. */
     private Cargo cargo(Placement placement) {
         long bytes = placement.members().stream()
-                        .flatMap(node -> nodeReports.report(node).stream())
-                        .mapToLong(report -> report.memory().counterBytes()
-                                / Math.max(1, report.counters().size()))
-                        .max()
-                        .orElse(0);
-// Even an empty copy needs a node that has memory left.
-return new Cargo(1, new Space(Math.max(1, bytes), DISK_PER_MEMORY * bytes));
+                .flatMap(node -> nodeReports.report(node).stream())
+                .mapToLong(report -> report.memory().counterBytes()
+                        / Math.max(1, report.counters().size()))
+                .max()
+                .orElse(0);
+        // Even an empty copy needs a node that has memory left.
+        return new Cargo(1, new Space(Math.max(1, bytes), DISK_PER_MEMORY * bytes));
     }
 
     private Placement settle(int counterShard, Placement placement, Mover mover) {

@@ -2,7 +2,7 @@ package hushcount.server.control.placement;
 
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
-import hushcount.server.peer.NodeAddress;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import java.util.HashMap;
@@ -31,7 +31,8 @@ public final class LeadMemory {
     /** Also works out what each node would inherit from every one node or zone that could fail. */
     public static LeadMemory withFailures(Roster roster, List<LedgerShard> shards, NodeReports nodeReports) {
         LeadMemory memory = new LeadMemory(shards, nodeReports);
-        Map<String, String> zones = roster.nodes().stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::zone));
+        Map<String, String> zones =
+                roster.nodes().stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::zone));
         for (LedgerShard shard : shards) {
             String leader = memory.leaderOf(shard);
             String zone = zones.getOrDefault(leader, "");
@@ -48,7 +49,8 @@ public final class LeadMemory {
     }
 
     public boolean wouldBeShortAfterAFailureOn(String node) {
-        return inheritedBytes.getOrDefault(node, Map.of()).values().stream().anyMatch(bytes -> bytes > spareBytes(node));
+        return inheritedBytes.getOrDefault(node, Map.of()).values().stream()
+                .anyMatch(bytes -> bytes > spareBytes(node));
     }
 
     /** The preferred leader while it works, since the lead is then on its way there, and otherwise the one that stands in. */
@@ -57,11 +59,18 @@ public final class LeadMemory {
         String preferred = holders.getFirst();
         return reports(preferred, shard, LedgerCopy::ready)
                 ? preferred
-                : holders.stream().filter(node -> reports(node, shard, LedgerCopy::leader)).findFirst().orElse(preferred);
+                : holders.stream()
+                        .filter(node -> reports(node, shard, LedgerCopy::leader))
+                        .findFirst()
+                        .orElse(preferred);
     }
 
     long spareBytes(String node) {
-        return nodeReports.report(node).map(report -> report.room().memoryBytes()).orElse(0L) - ledBytes.getOrDefault(node, 0L);
+        return nodeReports
+                        .report(node)
+                        .map(report -> report.room().memoryBytes())
+                        .orElse(0L)
+                - ledBytes.getOrDefault(node, 0L);
     }
 
     void add(String node, long bytes) {
@@ -71,10 +80,12 @@ public final class LeadMemory {
     /** The planner evens the leads out among the survivors, so each is taken to get an equal part. */
     private void bequeath(LedgerShard shard, Failure failure, Predicate<String> fails) {
         List<String> members = shard.placement().target();
-        List<String> heirs = members.stream().filter(fails.negate().and(nodeReports::up)).toList();
+        List<String> heirs =
+                members.stream().filter(fails.negate().and(nodeReports::up)).toList();
         if (2 * heirs.size() > members.size()) {
             long part = nodeReports.leadBytes(shard) / heirs.size();
-            heirs.forEach(heir -> inheritedBytes.computeIfAbsent(heir, _ -> new HashMap<>()).merge(failure, part, Long::sum));
+            heirs.forEach(heir ->
+                    inheritedBytes.computeIfAbsent(heir, _ -> new HashMap<>()).merge(failure, part, Long::sum));
         }
     }
 

@@ -36,16 +36,23 @@ final class LeadPlanner {
         }
         List<String> members = shard.placement().target();
         return members.stream()
-                .filter(node -> canLead(node, shard) && memory.spareBytes(node) - withGrowth(shard) > memory.spareBytes(leader))
+                .filter(node ->
+                        canLead(node, shard) && memory.spareBytes(node) - withGrowth(shard) > memory.spareBytes(leader))
                 .max(Comparator.comparingLong(memory::spareBytes))
-                .map(heir -> reorder(shard, members.stream().sorted(Comparator.comparing(node -> !node.equals(heir))).toList()))
+                .map(heir -> reorder(
+                        shard,
+                        members.stream()
+                                .sorted(Comparator.comparing(node -> !node.equals(heir)))
+                                .toList()))
                 .orElse(shard);
     }
 
     /** For a shard whose members all work. */
     LedgerShard balance(LedgerShard shard) {
         List<String> members = shard.placement().target();
-        List<String> idlestFirst = members.stream().sorted(Comparator.comparingDouble(ledShares::of)).toList();
+        List<String> idlestFirst = members.stream()
+                .sorted(Comparator.comparingDouble(ledShares::of))
+                .toList();
         String idlest = idlestFirst.getFirst();
         return ledShares.of(members.getFirst()) - ledShares.of(idlest) > Placements.weight(shard) + Loads.TOLERANCE
                         && memory.spareBytes(idlest) >= withGrowth(shard)
@@ -62,7 +69,10 @@ final class LeadPlanner {
     private boolean canLead(String node, LedgerShard shard) {
         return ledShares.isUsable(node)
                 && !nodeReports.isLeftOut(node, shard)
-                && nodeReports.ledger(node, shard.id()).filter(LedgerCopy::ready).isPresent();
+                && nodeReports
+                        .ledger(node, shard.id())
+                        .filter(LedgerCopy::ready)
+                        .isPresent();
     }
 
     /** The margin also keeps a lead from going back and forth as the nodes' reports vary. */

@@ -1,7 +1,7 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.admin.Space;
 import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.Space;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
@@ -27,13 +27,16 @@ final class Mover {
         /** It is small, and a cluster needs it however full the nodes are. */
         static final Cargo CONTROLLER = new Cargo(1, Space.NONE, false);
 
-/** A shard goes on growing. */
-static final double GROWTH = 1.25;
+        /** A shard goes on growing. */
+        static final double GROWTH = 1.25;
 
-        Cargo(double weight, Space size) { this(weight, size, true);
+        Cargo(double weight, Space size) {
+            this(weight, size, true);
         }
 
-        Space needed() { return size.times(GROWTH); }
+        Space needed() {
+            return size.times(GROWTH);
+        }
     }
 
     /**
@@ -51,7 +54,7 @@ static final double GROWTH = 1.25;
     private final Loads loads;
     private final CellLoads cellLoads;
     private final NodeReports nodeReports;
-    private final MemoryForecast forecast;
+    private final RoomForecast forecast;
     private final Predicate<String> unwanted;
     private final int copies;
     private final Throttle throttle;
@@ -67,7 +70,7 @@ static final double GROWTH = 1.25;
             List<NodeAddress> usable,
             Cells cells,
             NodeReports nodeReports,
-            MemoryForecast forecast,
+            RoomForecast forecast,
             Predicate<String> unwanted,
             int copies,
             Throttle throttle) {
@@ -119,7 +122,8 @@ static final double GROWTH = 1.25;
                         || nodeReports
                                 .report(node)
                                 .filter(report -> report.diskNearlyFull()
-                                        || (cargo.size().memoryBytes() > 0 && report.memory().critical()))
+                                        || (cargo.size().memoryBytes() > 0
+                                                && report.memory().critical()))
                                 .isPresent())
                 .toList();
     }
@@ -173,8 +177,11 @@ static final double GROWTH = 1.25;
     }
 
     /** The same for the first member that is short of room. */
-Placement relieve(Placement placement, Cargo cargo, Predicate<String> isShort) {
-return placement.target().stream().filter(isShort).findFirst().map(from -> moveOff(placement, from, cargo))
+    Placement relieve(Placement placement, Cargo cargo, Predicate<String> isShort) {
+        return placement.target().stream()
+                .filter(isShort)
+                .findFirst()
+                .map(from -> moveOff(placement, from, cargo))
                 .orElse(placement);
     }
 

@@ -16,13 +16,13 @@ public final class NodePool {
     private final List<NodeAddress> forShards;
     private final Cells cells;
     private final int staying;
-    private final MemoryForecast forecast;
+    private final RoomForecast forecast;
 
     public NodePool(ControllerState state, NodeReports nodeReports) {
         Roster roster = state.topology().roster();
         this.state = state;
         this.nodeReports = nodeReports;
-        forecast = new MemoryForecast(nodeReports);
+        forecast = new RoomForecast(nodeReports);
         usable = roster.nodes().stream()
                 .filter(node -> !state.policy().draining().contains(node.id()))
                 .filter(node -> !nodeReports.isUnderMaintenance(node.id()))
@@ -55,7 +55,7 @@ public final class NodePool {
     }
 
     /** Ledgers and counters share it. */
-    MemoryForecast forecast() {
+    RoomForecast forecast() {
         return forecast;
     }
 

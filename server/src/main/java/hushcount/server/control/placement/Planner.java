@@ -1,20 +1,19 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.store.MemoryShares;
-import hushcount.server.admin.Space;
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.Space;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Policy;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +34,8 @@ public final class Planner {
     /** After that they are cut finer, since moves do not even out coarse shards as well as the first placement does. */
     private static final double WIDEST_SHARE = 2.0 / 3;
 
-/** No split for size leaves a shard with less, since each Raft group has a fixed cost. */
-private static final double NARROWEST_SHARE = 1.0 / 8;
+    /** No split for size leaves a shard with less, since each Raft group has a fixed cost. */
+    private static final double NARROWEST_SHARE = 1.0 / 8;
     /** Splits happen as a minute ends, and its release waits for the slowest node. */
     private static final int MOST_SPLITS = 48;
 
@@ -136,20 +135,21 @@ private static final double NARROWEST_SHARE = 1.0 / 8;
             shards.addAll(settle(shard, mover));
         }
         releaseMovedCopies(shards);
-        forecast());
         for (LedgerShard shard : shards) {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
                 splitting++;
-                pool.forecast().promise(shard.placement().members(), cargo.needed().times(0.5));
+                pool.forecast()
+                        .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
                 mover.countTraffic(shard.placement(), cargo);
             }
         }
         shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
         shards.replaceAll(shard -> mayRelieve(shard)
-                ? shard.with(mover.relieve(shard.placement(), cargo(shard), pool.forecast()::staysShortOfDiskForLedgers))
+                ? shard.with(
+                        mover.relieve(shard.placement(), cargo(shard), pool.forecast()::staysShortOfDiskForLedgers))
                 : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
         LeadPlanner leads = new LeadPlanner(shards, nodeReports, pool);
@@ -170,7 +170,6 @@ private static final double NARROWEST_SHARE = 1.0 / 8;
                     .forEach(copy -> pool.forecast().release(node.id(), copy.size()));
         }
     }
-
 
     private boolean mayMove(LedgerShard shard) {
         return nodeReports.isLed(shard) && shard.splitChild() == 0;
@@ -237,7 +236,7 @@ private static final double NARROWEST_SHARE = 1.0 / 8;
         }
         List<String> members = shard.placement().members();
         // The halves share their files, and need room for their own until both have rewritten them.
-if (!(isTooWide(shard) || isTooLarge(shard))
+        if (!(isTooWide(shard) || isTooLarge(shard))
                 || splitting >= MOST_SPLITS
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
@@ -259,7 +258,8 @@ if (!(isTooWide(shard) || isTooLarge(shard))
         return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE
                 && shard.placement().members().stream()
                         .flatMap(node -> nodeReports.report(node).stream())
-                        .anyMatch(report -> bytes > new MemoryShares(report.memory().shareBytes()).largestLead());
+                        .anyMatch(report ->
+                                bytes > new MemoryShares(report.memory().shareBytes()).largestLead());
     }
 
     /** How many nodes' even shares of the listeners a shard owns. */
@@ -271,7 +271,6 @@ if (!(isTooWide(shard) || isTooLarge(shard))
         Topology topology = state.topology();
         return topology.ledgers().size() == topology.origin().shards().size() ? WIDEST_FIRST_SHARE : WIDEST_SHARE;
     }
-
 
     private boolean healthy(LedgerShard shard) {
         return !shard.placement().moving()

@@ -36,8 +36,10 @@ final class RoomForecast {
 
     boolean fits(String node, Space needed) {
         Space all = needed.plus(coming.getOrDefault(node, Space.NONE));
-        return reports(node, report -> report.room().diskBytes() > all.diskBytes() + ledgerDiskBytes(report) / 8
-                && (needed.memoryBytes() == 0 || report.room().memoryBytes() > all.memoryBytes()));
+        return reports(
+                node,
+                report -> report.room().diskBytes() > all.diskBytes() + ledgerDiskBytes(report) / 8
+                        && (needed.memoryBytes() == 0 || report.room().memoryBytes() > all.memoryBytes()));
     }
 
     /** More than a fit: a node that fills as fast as the others would not soon have to pass the copy on. */

@@ -104,11 +104,8 @@ public final class CapPlanner {
                         .orElseGet(env::memoryBytes))
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
-        int copies = Math.min(
-                LedgerShard.DECIDING_COPIES,
-                state.topology().ledgers().getFirst().placement().target().size());
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies, ListenerBytes::atMost);
+                new MemoryShares(smallest).plannedForListeners() * holders.size() , ListenerBytes::atMost);
     }
 
     private static Caps capsOf(Day day) {

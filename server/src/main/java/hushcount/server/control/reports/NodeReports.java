@@ -63,7 +63,7 @@ public final class NodeReports {
         if (awaitedSince.size() > roster.nodes().size()) {
             awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
             heard.keySet().retainAll(awaitedSince.keySet());
-            }
+        }
     }
 
     /**
@@ -118,8 +118,6 @@ public final class NodeReports {
     public boolean isSilent(String node) {
         return !up(node) && (!awaitedSince.containsKey(node) || hasLasted(awaitedSince.get(node)));
     }
-
-
 
     /** Whether the operator has said that the node may be stopped, and will be back. */
     public boolean isUnderMaintenance(String node) {
@@ -279,7 +277,6 @@ public final class NodeReports {
                 .toList();
         return lacks.size() == 1 && !lacks.getFirst().equals(DayRuns.NONE);
     }
-
 
     private long silentMillis(String node) {
         Heard last = heard.get(node);

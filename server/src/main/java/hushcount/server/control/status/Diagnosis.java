@@ -201,7 +201,8 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     }
 
     public List<String> problems() {
-        LeadMemory leads = LeadMemory.withFailures(state.topology().roster(), state.topology().ledgers(), nodeReports);
+        LeadMemory leads = LeadMemory.withFailures(
+                state.topology().roster(), state.topology().ledgers(), nodeReports);
         return Stream.of(
                         incompatibleCallers(),
                         revokedMembers(),
@@ -366,10 +367,14 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         if (leads.isShortOn(node)) {
-problems.add(node + ": the ledgers that it leads do not fit its memory, so their verdicts wait for the disk; add nodes");
-} else if (leads.wouldBeShortAfterAFailureOn(node)) {
-problems.add(node + ": if another node or zone failed, the ledgers that it would lead would not fit its memory; add nodes");
-}
+            problems.add(
+                    node
+                            + ": the ledgers that it leads do not fit its memory, so their verdicts wait for the disk; add nodes");
+        } else if (leads.wouldBeShortAfterAFailureOn(node)) {
+            problems.add(
+                    node
+                            + ": if another node or zone failed, the ledgers that it would lead would not fit its memory; add nodes");
+        }
         if (heard.get().controller().trouble() != null) {
             problems.add(node + ", controller: " + heard.get().controller().trouble());
         }

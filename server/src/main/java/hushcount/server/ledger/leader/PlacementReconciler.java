@@ -70,7 +70,7 @@ public final class PlacementReconciler {
 
     /**
      * For a leader that gives no prompt verdicts, or takes no events. It would hold up a seal too, so any time will do. Each node
-     * says for itself whether it only stores, since a leader that is cut off from the controller has an old view of that.
+     * says for itself whether it can lead, since a leader that is cut off from the controller has an old view of that.
      */
     public void seekRelief(LedgerShard shard, boolean takesEvents) {
         fitness.strained();

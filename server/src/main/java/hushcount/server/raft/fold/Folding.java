@@ -1,10 +1,8 @@
 package hushcount.server.raft.fold;
 
-import hushcount.server.raft.log.PackedEntries;
-import java.util.Optional;
-import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.LogSegment;
+import hushcount.server.raft.log.PackedEntries;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.SnapshotLabel;
 import hushcount.server.raft.run.RatisRun;
@@ -17,11 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +35,7 @@ public final class Folding {
     private final ReplicaParts parts;
     private final ReplicaFiles files;
     private final Tuning tuning;
-    
+
     /** By a folded replica that this one's snapshot cannot bring back. */
     private final AtomicBoolean awaited = new AtomicBoolean();
 
@@ -67,10 +65,10 @@ public final class Folding {
 
     /**
      * A leader writes a snapshot for a folded replica that awaits one. Without a leader, this replica joins their election by
-     * folding too. 
+     * folding too.
      */
     public boolean isDue(RatisRun run) throws IOException {
-        if ( run.leaderHint().isPresent()) {
+        if (run.leaderHint().isPresent()) {
             if (awaited.get() && run.isLeader()) {
                 parts.snapshotter().request();
             }
@@ -80,8 +78,7 @@ public final class Folding {
             return false;
         }
         nextLookNanos = System.nanoTime() + tuning.rollCall().toNanos();
-        return awaited.getAndSet(false)
-                && parts.snapshotter().mayFit();
+        return awaited.getAndSet(false) && parts.snapshotter().mayFit();
     }
 
     /** The files must be recovered and checked. They are as before if it fails, and the next recovery deletes the log. */
@@ -121,7 +118,6 @@ public final class Folding {
         label.seal(draft);
         return draft;
     }
-
 
     private void readLog(CheckedConsumer<LogEntryProto, IOException> reader) throws IOException {
         for (LogSegment segment : files.log().segments()) {

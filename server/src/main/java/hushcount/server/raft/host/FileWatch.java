@@ -47,7 +47,7 @@ final class FileWatch {
 
     /** Throws if the replica must start again, to be refilled from the others. */
     void step() throws IOException, InterruptedException {
-        if (!run.driver().decides() ) {
+        if (!run.driver().decides()) {
             // The loader is reading the files.
             look = null;
         } else if (look == null) {
@@ -111,16 +111,14 @@ final class FileWatch {
 
     private void mend(IOException damage) throws IOException, InterruptedException {
         LOGGER.error("Group {} needs new files here, since {}", parts.link().groupId(), problem);
-        if ( replaceFromMemory()) {
+        if (replaceFromMemory()) {
             return;
         }
         if (damage instanceof UnreadableFileException) {
             // Reads may be failing on every node, and a start would set these files aside though they may be sound.
             return;
         }
-        if (run.leaderHint()
-                        .orElse(parts.link().self())
-                        .equals(parts.link().self())) {
+        if (run.leaderHint().orElse(parts.link().self()).equals(parts.link().self())) {
             // Memory may hold the group's last copy, so a replica gives it up only while another one leads.
             run.resignSoon(run.members().current());
             return;

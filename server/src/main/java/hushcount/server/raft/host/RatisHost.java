@@ -131,11 +131,6 @@ public final class RatisHost implements RaftHost {
     }
 
     @Override
-    public boolean isSeeded(long groupId) throws IOException {
-        return StoredReplica.isSeeded(files(new GroupLink(peers, groupId, tuning)));
-    }
-
-    @Override
     public synchronized void expectNew(long groupId) throws IOException {
         if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {
             files(new GroupLink(peers, groupId, tuning)).markUnborn();

@@ -248,7 +248,6 @@ final class Supervisor {
         }
     }
 
-
     /** The group lacks a member meanwhile, so it is urgent. Ratis's threads get their urgency from this one, too. */
     private void startRun() throws IOException {
         Urgency.VERDICT.adopt();

@@ -31,7 +31,8 @@ public final class PackedEntries implements Closeable {
     /** Refuses an encrypted entry, whose key belongs to this replica's log. Its group has had a leader since the upgrade. */
     public void add(LogEntryProto entry) throws IOException {
         if (EntryCipher.isEncrypted(entry)) {
-            throw new IOException("it has counted events since the upgrade, so the folded copies must wait for a leader");
+            throw new IOException(
+                    "it has counted events since the upgrade, so the folded copies must wait for a leader");
         }
         if (entry.hasStateMachineLogEntry()) {
             output.writeLong(entry.getIndex());
@@ -67,7 +68,9 @@ public final class PackedEntries implements Closeable {
     }
 
     private static List<Path> filesIn(Path snapshot) throws IOException {
-        return Directories.list(snapshot).stream().filter(file -> isNamed(file, PREFIX)).toList();
+        return Directories.list(snapshot).stream()
+                .filter(file -> isNamed(file, PREFIX))
+                .toList();
     }
 
     private static boolean isNamed(Path file, String prefix) {

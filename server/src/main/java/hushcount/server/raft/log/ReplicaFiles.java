@@ -201,7 +201,6 @@ public final class ReplicaFiles {
         Files.deleteIfExists(erasingMark());
     }
 
-
     /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
     public void delete() throws IOException {
         mark.clear();

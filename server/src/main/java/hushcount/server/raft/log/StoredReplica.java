@@ -106,21 +106,6 @@ public final class StoredReplica {
         return Optional.of(end);
     }
 
-    /** See {@code RaftHost.isSeeded}. The replica may run: a state that it replaces meanwhile can be missed. */
-    public static boolean isSeeded(ReplicaFiles files) throws IOException {
-        List<Path> states = new ArrayList<>(files.snapshots());
-        states.add(files.seed());
-        for (Path state : states) {
-            // A replica that has nothing can fold too.
-            if (SnapshotLabel.checkedIndex(state) >= SnapshotLabel.SEED.index() && isSound(state)) {
-                // Whoever moved it here may not have come to this.
-                Directories.syncParentOf(state);
-                return true;
-            }
-        }
-        return false;
-    }
-
     private static boolean isSound(Path snapshot) throws IOException {
         try {
             Manifest.verify(snapshot);

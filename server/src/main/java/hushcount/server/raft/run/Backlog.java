@@ -42,8 +42,10 @@ public final class Backlog {
         if (run.isLeader()) {
             return NONE;
         }
-        if (run.driver().isPutOff()) { return ENDLESS; }
-long loaded = run.driver().loadedIndex();
+        if (run.driver().isPutOff()) {
+            return ENDLESS;
+        }
+        long loaded = run.driver().loadedIndex();
         SnapshotFacts snapshot = parts.snapshotter().describe();
         long bytes = loaded < 0
                 ? snapshot.bytes() + run.log().weightBetween(snapshot.index(), Long.MAX_VALUE)
@@ -71,7 +73,7 @@ long loaded = run.driver().loadedIndex();
         long own = weight();
         boolean keepsUp = run.driver().decides()
                 && run.commitIndex() - run.driver().loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
-        if (own == NONE || own == ENDLESS ||  keepsUp) {
+        if (own == NONE || own == ENDLESS || keepsUp) {
             return CompletableFuture.completedFuture(false);
         }
         return run.members().current().stream()

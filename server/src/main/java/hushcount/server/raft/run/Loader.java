@@ -19,7 +19,6 @@ public final class Loader {
     /** A smaller snapshot, such as the controller's, does not wait for its turn. */
     private static final long LARGE_SNAPSHOT_BYTES = 16 << 20;
 
-
     private interface Work {
         void run() throws IOException, InterruptedException;
     }
@@ -53,7 +52,6 @@ public final class Loader {
         this.urgency = urgency;
     }
 
-
     public void load() throws InterruptedException {
         if (!ordered) {
             pause();
@@ -74,7 +72,6 @@ public final class Loader {
         driver.stopDeciding();
         start(this::replay);
     }
-
 
     /** Returns once the files are not being read. The next order begins anew. */
     public void pause() throws InterruptedException {
@@ -134,8 +131,13 @@ public final class Loader {
                     ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
                     : takeTurnIfNobodyWaits(turns)) {
                 try {
-                    if (driver.restore()) {return;} } finally { turns.release(needed); }
-progress.await(heartbeat());
+                    if (driver.restore()) {
+                        return;
+                    }
+                } finally {
+                    turns.release(needed);
+                }
+                progress.await(heartbeat());
             }
         }
     }
@@ -149,7 +151,6 @@ progress.await(heartbeat());
     private boolean isNearEnd() {
         return parts.gate().isOpen() && log.getNextIndex() - 1 - driver.loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
     }
-
 
     private boolean goesOn() {
         return ordered && health.isUp();

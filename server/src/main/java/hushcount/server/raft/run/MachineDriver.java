@@ -67,7 +67,7 @@ public final class MachineDriver extends BaseStateMachine {
     private volatile SnapshotLabel applied = SnapshotLabel.NONE;
     private volatile boolean decides;
     private volatile boolean leads;
-private volatile boolean putOff;
+    private volatile boolean putOff;
 
     MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Run run, Proposals proposals, Health health) {
         this.machine = machine;
@@ -142,7 +142,6 @@ private volatile boolean putOff;
         decides = false;
         releaseWaiters();
     }
-
 
     /** Completes with true once the index is applied, or with false if it stops deciding first. Indexes must not fall. */
     CompletableFuture<Boolean> whenApplied(long index) {

@@ -57,7 +57,7 @@ public final class RatisRun implements MachineDriver.Run {
     private final ReadBarriers barriers;
     private final Loader loader;
     private final Backlog backlog;
-    
+
     private final Signal loaderMayGoOn = new Signal(Environment.SYSTEM);
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
@@ -67,7 +67,7 @@ public final class RatisRun implements MachineDriver.Run {
     public RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
         this.link = parts.link();
-        
+
         this.change = new MemberChange(link.tuning().patience());
         this.proposals = new Proposals(link, parts.pool(), health);
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
@@ -127,7 +127,6 @@ public final class RatisRun implements MachineDriver.Run {
     public Backlog backlog() {
         return backlog;
     }
-
 
     public Loader loader() {
         return loader;

@@ -3,19 +3,15 @@ package hushcount.server.shuffle.feed;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Topology;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The nodes that have each ledger's rows, and which of them is best to ask. */
 final class Sources {
     private final String self;
     private final Map<Integer, List<String>> holders = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
-    
 
     Sources(String self) {
         this.self = self;
@@ -26,8 +22,8 @@ final class Sources {
         holders.clear();
         for (LedgerShard shard : topology.ledgers()) {
             List<String> nodes = shard.placement().holders();
-holders.put(shard.id(), nodes);
-if (shard.splitChild() != 0) {
+            holders.put(shard.id(), nodes);
+            if (shard.splitChild() != 0) {
                 holders.putIfAbsent(shard.splitChild(), nodes);
             }
         }
@@ -47,7 +43,7 @@ if (shard.splitChild() != 0) {
     List<String> ranked(int ledger, boolean hurried) {
         List<String> nodes = holders.getOrDefault(ledger, List.of());
         List<String> leaderFirst = withFirst(nodes, leaders.getOrDefault(ledger, ""));
-        return hurried  ? leaderFirst : withFirst(leaderFirst, self);
+        return hurried ? leaderFirst : withFirst(leaderFirst, self);
     }
 
     private static List<String> withFirst(List<String> nodes, String first) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * A link of a shard's chain: rows of one minute, grouped by counter shard. The log fixes where chunks are cut, so they
- * are the same bytes on every deciding replica.
+ * are the same bytes on every replica.
  */
 public final class Chunk {
     private final Header header;

@@ -10,9 +10,6 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class MaintenanceTest {
@@ -60,7 +57,8 @@ class MaintenanceTest {
         cluster.gated.add(lagging);
         begin(shard.placement().members().get(1));
         cluster.settle();
-        assertThat(maintenance().describe().waitingFor()).contains("ledger " + shard.id() + " is catching up on " + lagging);
+        assertThat(maintenance().describe().waitingFor())
+                .contains("ledger " + shard.id() + " is catching up on " + lagging);
 
         cluster.gated.clear();
         cluster.settle();
@@ -82,7 +80,6 @@ class MaintenanceTest {
         cluster.settle();
         assertThat(cluster.placements()).anyMatch(placement -> placement.heldBy("n7"));
     }
-
 
     private void begin(String... nodes) {
         cluster.order(new AdminRequest.BeginMaintenance(List.of(nodes), HOUR));

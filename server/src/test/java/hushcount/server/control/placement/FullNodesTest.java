@@ -1,6 +1,5 @@
 package hushcount.server.control.placement;
 
-import static hushcount.server.control.PaperCluster.MEMORY_BYTES;
 import static hushcount.server.control.PaperCluster.SHARD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,13 +7,9 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
-import hushcount.server.view.LedgerShard;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node begins with three ledger copies. */
 class FullNodesTest {
@@ -69,7 +64,8 @@ class FullNodesTest {
         cluster.spareMemory.put("n1", 300L << 20);
 
         cluster.plan();
-        assertThat(diagnosis(cluster).problems()).contains("n1: its memory is nearly full, with 300 MiB to spare; add nodes");
+        assertThat(diagnosis(cluster).problems())
+                .contains("n1: its memory is nearly full, with 300 MiB to spare; add nodes");
         assertThat(diagnosis(cluster).movingShards()).isBetween(1, 3);
 
         cluster.settle();
@@ -115,7 +111,9 @@ class FullNodesTest {
     }
 
     private static long copiesOn(String node, PaperCluster cluster) {
-        return cluster.state.topology().ledgers().stream().filter(shard -> shard.placement().heldBy(node)).count();
+        return cluster.state.topology().ledgers().stream()
+                .filter(shard -> shard.placement().heldBy(node))
+                .count();
     }
 
     private static Diagnosis diagnosis(PaperCluster cluster) {

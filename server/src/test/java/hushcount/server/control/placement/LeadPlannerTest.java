@@ -1,17 +1,12 @@
 package hushcount.server.control.placement;
 
 import static hushcount.server.control.PaperCluster.MEMORY_BYTES;
-import static hushcount.server.control.PaperCluster.SHARD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.admin.AdminRequest;
-import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
-import hushcount.server.view.LedgerShard;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,11 +107,15 @@ class LeadPlannerTest {
     }
 
     private static List<String> leaders(PaperCluster cluster) {
-        return cluster.state.topology().ledgers().stream().map(shard -> shard.placement().target().getFirst()).toList();
+        return cluster.state.topology().ledgers().stream()
+                .map(shard -> shard.placement().target().getFirst())
+                .toList();
     }
 
     private static List<Set<String>> holders(PaperCluster cluster) {
-        return cluster.state.topology().ledgers().stream().map(shard -> Set.copyOf(shard.placement().holders())).toList();
+        return cluster.state.topology().ledgers().stream()
+                .map(shard -> Set.copyOf(shard.placement().holders()))
+                .toList();
     }
 
     private static List<String> problems(PaperCluster cluster) {

@@ -156,7 +156,7 @@ class CapPlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 24})
     void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
-        long listeners = 150_000;
+        long listeners = 300_000;
         Duration lateness = Duration.ofHours(latenessHours);
         cluster.order(new AdminRequest.ApplyConfig(new Settings(Parameters.DEFAULT, lateness, Duration.ZERO, 0)));
         publish(Activity.MINUTE + 1);
@@ -164,8 +164,8 @@ class CapPlannerTest {
 
         Parameters day = answeredWith(listeners);
 
-        // Each of the three nodes decides for two thirds of the listeners.
-        assertThat(listeners * 2 / 3 * ListenerBytes.atMost(day, day.caps().points()))
+        // Each of the three nodes leads a third of the listeners.
+        assertThat(listeners / 3 * ListenerBytes.atMost(day, day.caps().points()))
                 .isBetween(PaperCluster.MEMORY_BYTES * 3 / 16, PaperCluster.MEMORY_BYTES * 3 / 10);
     }
 }

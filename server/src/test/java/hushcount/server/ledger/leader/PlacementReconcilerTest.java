@@ -87,12 +87,6 @@ class PlacementReconcilerTest {
     }
 
     @Test
-    void aLeaderWithAnOldViewHandsOverToACopyThatHasLoadedSince() throws InterruptedException {
-        new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD.withStoring("c"), false);
-        assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
-    }
-
-    @Test
     void aLeaderLeavesOnlyAwayFromTheMinutesEnd() {
         LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
         PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), a);

@@ -92,7 +92,11 @@ class FoldSoakTest {
                 .filter(node -> random.nextInt(4) > 0 || node.equals(surely))
                 .toList();
         note("folds on " + folding);
-        for (String node : folding) { group.stop(node); OlderFolds.leaveOn(group, node); start(node); }
+        for (String node : folding) {
+            group.stop(node);
+            OlderFolds.leaveOn(group, node);
+            start(node);
+        }
         folding.forEach(node -> group.awaitProblem(node, OlderFolds.FOLDED));
         assertThat(folding).noneMatch(node -> group.logHolds(node, "listener"));
     }

@@ -1,15 +1,11 @@
 package hushcount.server.raft.fold;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static hushcount.server.raft.fold.OlderFolds.FOLDED;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
-import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.raft.host.FailedReads;
 import hushcount.server.raft.host.NumberList;
@@ -17,7 +13,6 @@ import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that an older release has folded come back with all that was acknowledged. */
 @Lengthy
@@ -76,11 +73,11 @@ class FoldTest {
 
     @Test
     void twoGoOnWithoutADeadThirdWhoseLastEntryIsDropped() {
-fold(leader, follower, laggard);
-group.stop(leader);
-group.network.heal();
-group.declareDead(leader);
-group.assertNothingLost();
+        fold(leader, follower, laggard);
+        group.stop(leader);
+        group.network.heal();
+        group.declareDead(leader);
+        group.assertNothingLost();
         group.start(leader);
         group.assertNothingLost();
         assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
@@ -96,7 +93,6 @@ group.assertNothingLost();
         group.network.heal();
         group.assertNothingLost();
     }
-
 
     @Test
     void restartedFoldsPassOverAnEqualOneThatCannotCall() {
@@ -117,7 +113,6 @@ group.assertNothingLost();
         group.start("c");
         goOnWhileMute("a");
     }
-
 
     @Test
     void aFoldHelpsToReplaceACopyThatCannotReadItsLog() throws IOException {
@@ -175,8 +170,6 @@ group.assertNothingLost();
         group.network.heal();
 
         group.startAll().assertNothingLost();
-
-        
     }
 
     @Test
@@ -185,7 +178,7 @@ group.assertNothingLost();
         group.stop(leader, follower);
         group.network.heal();
         group.start(leader);
-group.start(follower);
+        group.start(follower);
         group.assertNothingLost();
     }
 

@@ -35,7 +35,9 @@ final class OlderFolds {
         for (LogEntryProto entry : entries) {
             if (entry.getIndex() > end.index()) {
                 if (entry.hasStateMachineLogEntry()) {
-                    machine.apply(entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+                    machine.apply(
+                            entry.getIndex(),
+                            entry.getStateMachineLogEntry().getLogData().toByteArray());
                 }
                 end = end.after(entry);
             }

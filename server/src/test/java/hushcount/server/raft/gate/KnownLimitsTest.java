@@ -1,21 +1,15 @@
 package hushcount.server.raft.gate;
 
-import static hushcount.server.raft.host.TestGroup.LARGE;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
-import hushcount.server.raft.ReplicaStatus;
-import hushcount.server.raft.host.NumberList;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -78,5 +72,4 @@ class KnownLimitsTest {
         group.write(1, SMALL);
         assertThat(group.node(group.leader()).machine().numbers()).as(KEPT).containsAll(acknowledged);
     }
-
 }

@@ -55,7 +55,7 @@ public class DamageTest {
     }
 
     @Test
-void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns() throws IOException {
+    void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns() throws IOException {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             // Three to a segment, and too few for a snapshot.
             group.write(12, 10 << 10);
@@ -69,8 +69,8 @@ void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns() throws IOException
             Path segment = group.files("a", first + "-.*").getFirst();
             flipAByte(segment);
             byte[] damaged = Files.readAllBytes(segment);
-            
-group.start("a");
+
+            group.start("a");
 
             group.await("the damage to go", () -> isReplaced(segment, damaged));
             group.assertNothingLost();
@@ -142,7 +142,8 @@ group.start("a");
         group.await("b to give up leading", () -> group.currentLeader().isEmpty());
         flipAByte(group.files("b", "log_.*").getLast());
         group.allowLoad("b");
-group.start("c"); return group;
+        group.start("c");
+        return group;
     }
 
     @Test

@@ -93,7 +93,9 @@ class FileWatchTest {
     @Test
     void noCopyIsGivenUpWhileReadsFailOnAllNodes() throws IOException {
         try (var group = filled("a", "b", "c")) {
-            var attempts = group.members().stream().map(node -> failSnapshots(group, node)).toList();
+            var attempts = group.members().stream()
+                    .map(node -> failSnapshots(group, node))
+                    .toList();
             var reads = new FailedReads(root);
             for (String node : group.members()) {
                 reads.strike(filesOf(group, node).snapshot().orElseThrow().resolve(".manifest"));

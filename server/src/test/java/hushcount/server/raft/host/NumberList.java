@@ -25,8 +25,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     private final List<Long> numbers = new ArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean putsOffLoad;
-volatile boolean failsReads;
-
+    volatile boolean failsReads;
 
     /** Is told each place and number that an apply or a restore puts to use. */
     public volatile BiConsumer<Integer, Long> onUse = (_, _) -> {};
@@ -99,12 +98,10 @@ volatile boolean failsReads;
             }
         }
         synchronized (this) {
-            reset(); restored.forEach(this::use);
+            reset();
+            restored.forEach(this::use);
         }
     }
-
-
-
 
     @Override
     public boolean mayLoad(Optional<Path> snapshot) {

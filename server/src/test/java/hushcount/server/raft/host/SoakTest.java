@@ -73,8 +73,10 @@ class SoakTest {
         var moves = new Random(31 * SEED - size);
         soak(size, Integer.getInteger("soak.rounds", 25), group -> {
             String waiting = pick(group.members(), stalls);
-if (stalls.nextBoolean()) { group.restartWithoutLoading(waiting); }
-NumberList machine = group.node(waiting).machine();
+            if (stalls.nextBoolean()) {
+                group.restartWithoutLoading(waiting);
+            }
+            NumberList machine = group.node(waiting).machine();
             if (size > 2 && random.nextBoolean()) {
                 roundWithADeadMember(group, random, moves);
             } else {

@@ -313,7 +313,6 @@ public final class TestGroup implements AutoCloseable {
         };
     }
 
-
     /** Restarts a node that has no state until {@link #allowLoad}. Meanwhile it only logs entries and votes. */
     public void restartWithoutLoading(String name) {
         stop(name);

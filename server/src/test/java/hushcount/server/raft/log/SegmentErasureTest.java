@@ -68,15 +68,15 @@ class SegmentErasureTest {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             String loading = group.others(group.leader()).getFirst();
             group.assertNothingLost();
-group.restartWithoutLoading(loading);
+            group.restartWithoutLoading(loading);
             byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
             group.node(group.leader()).replica().propose(entry).join();
             group.await("the entry to be logged", () -> group.logHolds(loading, "listener"));
 
             for (String node : group.members()) {
-group.node(node).replica().snapshotSoon();
-}
-group.allowLoad(loading);
+                group.node(node).replica().snapshotSoon();
+            }
+            group.allowLoad(loading);
             // Later entries share its segment, so deleting whole segments would not do.
             group.await(
                     "the entry to be erased",
