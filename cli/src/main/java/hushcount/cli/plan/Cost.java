@@ -4,7 +4,6 @@ import hushcount.privacy.Parameters;
 import hushcount.server.ledger.table.ListenerBytes;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.MemoryShares;
-import hushcount.server.view.LedgerShard;
 import java.util.Collections;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -40,7 +39,7 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
                 ? options.keys
                 : Math.min(counted, (double) KEYS_PER_LISTENER * audience.listeners());
         double peak = options.peak != null ? options.peak : Collections.max(outlook.eventsByHour()) / 3600.0;
-        double ledgers =  state.memoryBytes();
+        double ledgers = state.memoryBytes();
         double counters = COPIES * keys * MEMORY_PER_KEY;
         int cores = (int) Math.ceil(peak / EVENTS_A_SECOND_PER_CORE);
 

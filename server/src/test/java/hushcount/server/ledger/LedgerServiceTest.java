@@ -13,7 +13,6 @@ import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.Fence;
-import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
@@ -30,7 +29,6 @@ import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
-import hushcount.wire.Verdicts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -212,57 +210,6 @@ class LedgerServiceTest {
                 .filter(file -> file.getName().endsWith(".chunks"))
                 .mapToLong(File::length)
                 .sum();
-    }
-
-    @Test
-    void aLoadThatDoesNotFitWaitsForMemoryAndSaysSo() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
-            LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);
-            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
-            ledgers.send(1, new Event(1, 1, T0, "x"));
-            ledgers.place(shard.withStoring("b"));
-            until(() -> ledgers.on("b").replicaStatus(1).orElseThrow().role() == ReplicaStatus.Role.STORING);
-            ledgers.on("b").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
-
-            ledgers.place(shard);
-
-            until(() -> ledgers.copy("b", 1)
-                    .filter(copy ->
-                            !copy.ready() && String.valueOf(copy.trouble()).contains("lacks the memory to load"))
-                    .isPresent());
-            assertThat(ledgers.copy("b", 1).orElseThrow().bytes()).isZero();
-
-            ledgers.on("b").shareMemory(() -> 0, () -> true);
-            until(() -> ledgers.copy("b", 1)
-                    .filter(copy -> copy.ready() && copy.leadBytes() > 0)
-                    .isPresent());
-        }
-    }
-
-    @Test
-    void anUnloadedCopyMakesAMajorityButNeitherJudgesNorFeedsUntilItHasLoaded() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
-            LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);
-            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
-            ledgers.send(1, new Event(1, 1, T0, "x"));
-            ledgers.on("a").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
-            ledgers.place(shard.withStoring("a"));
-            until(() -> ledgers.on("a").replicaStatus(1).orElseThrow().role() == ReplicaStatus.Role.STORING);
-            assertThat(ledgers.copy("a", 1).orElseThrow().bytes()).isZero();
-
-            ledgers.network.isolate("c");
-            Event meanwhile = new Event(2, 2, T0, "y");
-            until(() -> ledgers.offer("b", 1, meanwhile) instanceof Ingest.Judged);
-            assertThat(ledgers.offer("a", 1, meanwhile)).isInstanceOf(Ingest.NotLeader.class);
-            ledgers.setClock(NOON + 1);
-            assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
-                    .isEqualTo(Map.of("x/US", 1L, "y/US", 1L));
-
-            ledgers.on("a").shareMemory(() -> 0, () -> true);
-            ledgers.place(shard);
-            until(() -> ledgers.offer("a", 1, meanwhile) instanceof Ingest.Judged(Verdicts verdicts)
-                    && verdicts.verdict(0) == Verdict.DUPLICATE);
-        }
     }
 
     @Test

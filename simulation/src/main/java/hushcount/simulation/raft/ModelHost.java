@@ -98,7 +98,6 @@ public final class ModelHost implements RaftHost {
                 .ifPresent(replica -> replica.snapshots().seedArrived());
     }
 
-
     @Override
     public void expectNew(long groupId) throws IOException {
         if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {

@@ -42,7 +42,6 @@ final class ModelLoader {
         progress = new Signal(process);
     }
 
-
     long loadedIndex() {
         return loadedIndex;
     }
@@ -58,7 +57,6 @@ final class ModelLoader {
             loading = run.decides ? loading : CompletableFuture.runAsync(this::loadOrFail, process::spawn);
         }
     }
-
 
     void pause() {
         ordered = false;

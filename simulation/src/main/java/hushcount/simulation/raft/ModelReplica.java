@@ -282,7 +282,8 @@ final class ModelReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         long snapshot = files.snapshotLabel().position().getIndex();
-        ReplicaStatus.Role following = run != null && run.decides ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.LOADING;
+        ReplicaStatus.Role following =
+                run != null && run.decides ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.LOADING;
         ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : following;
         return running()
                 .map(voter -> new ReplicaStatus(

@@ -89,7 +89,7 @@ final class ModelSnapshots {
     }
 
     SnapshotFacts describe() {
-        return new SnapshotFacts(files.snapshotLabel().index(), 0, -1);
+        return new SnapshotFacts(files.snapshotLabel().index(), 0);
     }
 
     FileCopier.Offer offer() throws IOException {

@@ -19,7 +19,6 @@ final class StandInLedger implements FeedServer.Source {
     /** That of a track and a region. */
     private static final int KEY_BYTES = 27;
 
-    
     final List<String> nodes;
 
     final Outbox outbox;

@@ -41,7 +41,8 @@ public final class Placements {
         List<Placement> placements = spread(roster, nodes, Math.max(FEWEST_LEDGERS, nodes.size()));
         List<HashRange> ranges = HashRange.ALL.split(placements.size());
         return IntStream.range(0, ranges.size())
-                .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null)).toList();
+                .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))
+                .toList();
     }
 
     public static List<Placement> spread(Roster roster, List<NodeAddress> nodes, int shards) {

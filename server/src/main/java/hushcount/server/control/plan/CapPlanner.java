@@ -14,7 +14,6 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.ledger.table.ListenerBytes;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
-import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import java.util.List;
@@ -105,7 +104,7 @@ public final class CapPlanner {
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size() , ListenerBytes::atMost);
+                new MemoryShares(smallest).plannedForListeners() * holders.size(), ListenerBytes::atMost);
     }
 
     private static Caps capsOf(Day day) {
