@@ -1,6 +1,5 @@
 package hushcount.bench.scale;
 
-import hushcount.server.admin.Space;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
@@ -10,6 +9,7 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.admin.Space;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.identity.NodeAddress;
@@ -31,7 +31,8 @@ import java.util.stream.IntStream;
 /** A node's real link to the controller, with imagined shards that close each minute the moment it ends. */
 final class StandInNode implements AutoCloseable {
     private static final long ROOM_BYTES = 1 << 30;
-    private static final NodeMemory MEMORY = new NodeMemory(new Space(ROOM_BYTES, ROOM_BYTES), new Space(ROOM_BYTES, ROOM_BYTES), 0);
+    private static final NodeMemory MEMORY =
+            new NodeMemory(ROOM_BYTES, new Space(ROOM_BYTES, ROOM_BYTES), 0);
 
     private final String self;
     private final PeerNetwork peers;
@@ -127,7 +128,9 @@ final class StandInNode implements AutoCloseable {
                 members,
                 over,
                 List.of(),
-                seals, Space.NONE, 0,
+                seals,
+                Space.NONE,
+                0,
                 null);
     }
 

@@ -42,14 +42,22 @@ public final class Planner {
     private final ControllerState state;
     private final NodeReports nodeReports;
     private final NodePool pool;
-    private int nextLedgerId;
+    
+/**
+ * The memory that all listeners take, by the shard that implies the least. Hashing makes shards alike, but one that has just
+ * split still reports the size of both halves.
+ */
+private final double allLeadBytes;
+
+private int nextLedgerId;
     private int splitting;
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
         this.nodeReports = nodeReports;
         this.pool = new NodePool(state, nodeReports);
-        this.nextLedgerId = state.policy().nextLedgerId();
+        this.allLeadBytes = state.topology().ledgers().stream().mapToDouble(shard -> nodeReports.leadBytes(shard) / Placements.weight(shard)).min().orElse(0);
+this.nextLedgerId = state.policy().nextLedgerId();
     }
 
     /**
@@ -254,7 +262,7 @@ public final class Planner {
 
     /** Shards never merge, so one of a cluster that is far too small for its day is not cut up without end. */
     private boolean isTooLarge(LedgerShard shard) {
-        long bytes = nodeReports.leadBytes(shard);
+        double bytes = Placements.weight(shard) * allLeadBytes;
         return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE
                 && shard.placement().members().stream()
                         .flatMap(node -> nodeReports.report(node).stream())

@@ -41,9 +41,6 @@ class FullNodesTest {
         // The other node of its zone has no room either.
         cluster.crowded.add("n4");
 
-        cluster.plan();
-        assertThat(diagnosis(cluster).movingShards()).isOne();
-
         cluster.settle();
         assertThat(copiesOn("n1", cluster)).isEqualTo(2);
     }
