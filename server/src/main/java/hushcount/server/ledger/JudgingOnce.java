@@ -4,7 +4,6 @@ import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
-import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
@@ -47,12 +46,12 @@ final class JudgingOnce implements AutoCloseable {
             LedgerLimits limits,
             RaftHost raft,
             ClusterView cluster,
-            ClusterClock clock,
+            RememberedHorizon horizon,
             Path directory,
             Collection<Copy> copies) {
         this.cluster = cluster;
         this.directory = directory;
-        horizon = new RememberedHorizon(env, clock, directory);
+        this.horizon = horizon;
         this.raft = raft;
         this.env = env;
         this.genesis = genesis;

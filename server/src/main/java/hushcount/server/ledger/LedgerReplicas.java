@@ -14,6 +14,7 @@ import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +108,33 @@ final class LedgerReplicas {
                 following.unlock();
             }
         }
+    }
+
+    /**
+     * Stops a shard's copy if it is open, and keeps it closed until the caller closes the result. Throws if the copy is being stopped or
+     * removed already.
+     */
+    Closeable suspend(int shard) throws IOException {
+        var over = new CompletableFuture<Void>();
+        Copy copy;
+        following.lock();
+        try {
+            if (!leaving.getOrDefault(shard, CompletableFuture.completedFuture(null))
+                    .isDone()) {
+                throw new IOException("it is being stopped or removed");
+            }
+            leaving.put(shard, over);
+            copy = copies.remove(shard);
+        } finally {
+            following.unlock();
+        }
+        try {
+            leave(shard, copy, true);
+        } catch (IOException | RuntimeException e) {
+            over.complete(null);
+            throw e;
+        }
+        return () -> over.complete(null);
     }
 
     private void noteChildren() {

@@ -15,7 +15,6 @@ import hushcount.server.shuffle.feed.PeerFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
@@ -53,6 +52,7 @@ public final class LedgerService implements AutoCloseable {
     private final Worker upkeep;
     private final DiskGuard disk;
     private final Upgrade upgrade;
+    private final OlderDaySweeper sweeper;
     private final JudgingOnce once;
     private final Leads leads;
     private final Intake intake;
@@ -95,10 +95,10 @@ public final class LedgerService implements AutoCloseable {
                         .filter(copy -> !copy.machine.isWarmingUp())
                         .map(copy -> copy.replica));
         this.disk = disk;
-        Scratch olderIds = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
-        upgrade = new Upgrade(env, peers.self(), olderIds, capacity);
+        upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
-        once = new JudgingOnce(env, genesis, limits, raft, cluster, clock, directory, copies.values());
+        RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
+        once = new JudgingOnce(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
@@ -109,6 +109,7 @@ public final class LedgerService implements AutoCloseable {
                 raft,
                 copies,
                 leads::wake);
+        sweeper = new OlderDaySweeper(env, raft, replicas, remembered, upgrade.forErasers(genesis));
         intake = new Intake(
                 cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
         peers.register(PeerMethod.INGEST, this::ingest);
@@ -185,6 +186,7 @@ public final class LedgerService implements AutoCloseable {
     @Override
     public void close() throws IOException {
         upkeep.close();
+        sweeper.close();
         replicas.prepareToStop();
         leads.close();
         feed.close();

@@ -7,12 +7,14 @@ import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.view.ClusterClock;
+import hushcount.server.view.Origin;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,12 +33,17 @@ final class RememberedHorizon {
     /** Each restart can delay an erasure by this much more. */
     private static final Duration NOTE_GAP = Duration.ofMinutes(1);
 
-    record Note(Outlook outlook, long trustedMillis) {}
+    /** @param origin is needed to judge an older format's log, if that has no snapshot */
+    record Note(Outlook outlook, Origin origin, long trustedMillis) {
+        int firstKeptDay() {
+            return outlook.firstKeptDay(OptionalLong.of(trustedMillis));
+        }
+    }
 
     private final Horizon horizon;
     private final Path directory;
     private final Path file;
-    private @Nullable Note note;
+    private volatile @Nullable Note note;
 
     /** Reads the note that an earlier process has left in the directory. */
     RememberedHorizon(Clock own, ClusterClock cluster, Path directory) {
@@ -59,12 +66,21 @@ final class RememberedHorizon {
      * @param shards the members of each ledger that has a copy here
      */
     int firstKeptDay(@Nullable View view, List<List<String>> shards) {
-        Outlook outlook = view != null ? Outlook.of(view, shards) : note != null ? note.outlook() : null;
-        if (outlook == null) {
-            return 0;
+        if (view != null) {
+            return firstKeptDayBy(Outlook.of(view, shards), view.topology().origin());
         }
+        return note().map(noted -> firstKeptDayBy(noted.outlook(), noted.origin()))
+                .orElse(0);
+    }
+
+    /** The last note, which has the newest first kept day. Any thread may ask. */
+    Optional<Note> note() {
+        return Optional.ofNullable(note);
+    }
+
+    private int firstKeptDayBy(Outlook outlook, Origin origin) {
         OptionalLong now = horizon.trustedMillis(outlook);
-        now.ifPresent(millis -> writeIfDue(new Note(outlook, millis)));
+        now.ifPresent(millis -> writeIfDue(new Note(outlook, origin, millis)));
         return outlook.firstKeptDay(now);
     }
 
@@ -72,6 +88,7 @@ final class RememberedHorizon {
     private void writeIfDue(Note next) {
         if (note != null
                 && note.outlook().equals(next.outlook())
+                && note.firstKeptDay() == next.firstKeptDay()
                 && Math.abs(next.trustedMillis() - note.trustedMillis()) < NOTE_GAP.toMillis()) {
             return;
         }

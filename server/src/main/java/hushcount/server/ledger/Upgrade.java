@@ -1,8 +1,13 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.legacy.ErasureNote;
 import hushcount.server.ledger.legacy.LoadGuard;
+import hushcount.server.ledger.legacy.LogEraser;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Scratch;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
@@ -16,14 +21,24 @@ final class Upgrade {
     final long mostUndoBytes;
 
     private final String self;
+    private final Path directory;
     private final Capacity capacity;
 
-    Upgrade(Environment env, String self, Scratch scratch, Capacity capacity) {
+    Upgrade(Environment env, String self, Path directory, DiskGuard disk, Capacity capacity) {
         this.self = self;
-        this.scratch = scratch;
+        this.directory = directory;
+        scratch = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
         this.capacity = capacity;
         loads = new LoadGuard(env, capacity::memory, capacity::survivableBytes);
         mostUndoBytes = Math.min(env.maxHeapBytes() / 16, 512 << 20);
+    }
+
+    ErasureNote noteOf(int shard) {
+        return new ErasureNote(directory, shard);
+    }
+
+    LogEraser.Node forErasers(Genesis genesis) {
+        return new LogEraser.Node(genesis, scratch, directory, capacity::survivableBytes, EffectsMachine::isIn);
     }
 
     void guardMemory(Map<Integer, Copy> copies) {

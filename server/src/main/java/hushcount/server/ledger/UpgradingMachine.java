@@ -1,6 +1,9 @@
 package hushcount.server.ledger;
 
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.legacy.Erasure;
+import hushcount.server.ledger.legacy.ErasureNote;
+import hushcount.server.ledger.legacy.OlderEntries;
 import hushcount.server.ledger.legacy.OlderLedger;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UpgradingMachine extends EffectsMachine {
     private final Upgrade upgrade;
+    private final ErasureNote erased;
     private volatile @Nullable OlderLedger older;
     /** From the order to unload until the next load is admitted. */
     private volatile boolean lacksMemory;
@@ -33,6 +37,7 @@ final class UpgradingMachine extends EffectsMachine {
     UpgradingMachine(Setting setting, Upgrade upgrade) {
         super(setting);
         this.upgrade = upgrade;
+        erased = upgrade.noteOf(setting.shard());
     }
 
     @Override
@@ -40,7 +45,7 @@ final class UpgradingMachine extends EffectsMachine {
         Proposer.Log judgingFirst = super.logOn(replica);
         return entry -> olderJudge() == null && !beginsOlderDay(entry.rules())
                 ? judgingFirst.add(entry)
-                : replica.propose(OlderLedger.encode(entry)).thenApply(answer -> verdictsIn(answer, entry));
+                : replica.propose(OlderEntries.encodeFinishing(entry)).thenApply(answer -> verdictsIn(answer, entry));
     }
 
     @Override
@@ -87,11 +92,22 @@ final class UpgradingMachine extends EffectsMachine {
     }
 
     @Override
+    public void requireStorable(byte[] entry) throws IOException {
+        erased.requireStorable(entry);
+    }
+
+    @Override
     public boolean mayLoad(Optional<Path> snapshot) throws IOException {
-        if (snapshot.map(OlderLedger::isIn).orElse(lacksMemory)) {
+        Optional<Path> tables = snapshot.filter(OlderLedger::isIn);
+        // Without tables in the snapshot, the log alone may have outgrown the memory.
+        if (tables.isPresent()
+                || (lacksMemory && snapshot.filter(EffectsMachine::isIn).isEmpty())) {
             close();
-            long bytes = snapshot.isPresent() ? OlderLedger.bytesToLoad(snapshot.get(), upgrade.scratch) : 0;
+            long bytes = tables.isPresent()
+                    ? OlderLedger.bytesToLoad(tables.get(), ids -> upgrade.scratch.expect(setting.shard(), ids))
+                    : 0;
             if (!upgrade.loads.admits(setting.shard(), bytes)) {
+                upgrade.scratch.expectNothing(setting.shard());
                 return false;
             }
         }
@@ -139,7 +155,7 @@ final class UpgradingMachine extends EffectsMachine {
 
     @Override
     public void reset() throws IOException {
-        upgrade.loads.release(setting.shard());
+        endLoad();
         super.reset();
     }
 
@@ -156,8 +172,9 @@ final class UpgradingMachine extends EffectsMachine {
                 older = found;
                 load(snapshot);
             }
+            followErasure();
         } finally {
-            upgrade.loads.release(setting.shard());
+            endLoad();
         }
     }
 
@@ -203,6 +220,11 @@ final class UpgradingMachine extends EffectsMachine {
         return present == null ? 0 : present.listenerBytes();
     }
 
+    private void endLoad() {
+        upgrade.scratch.expectNothing(setting.shard());
+        upgrade.loads.release(setting.shard());
+    }
+
     private void begin(OlderLedger judge, @Nullable Path snapshot) throws IOException {
         older = judge;
         outbox().restart(judge.end(), snapshot);
@@ -212,6 +234,7 @@ final class UpgradingMachine extends EffectsMachine {
     private byte[] applyOlder(OlderLedger judge, byte[] entry) throws IOException {
         Ledger.Effects effects = judge.apply(entry);
         try (Ledger.Split split = effects.split()) {
+            followErasure();
             handOn(effects.chunks(), judge.standing(), judge.fenceFloor());
             if (split != null) {
                 Path seed = newSeed();
@@ -222,11 +245,20 @@ final class UpgradingMachine extends EffectsMachine {
         if (effects.forgotDay() || effects.split() != null) {
             setting.surroundings().listenersDropped(setting.shard());
         }
-        if (OlderLedger.isFinishing(entry) && !judge.hasOpenDay()) {
+        if (judge.isFinished()) {
             takeOver(Committed.takingOver(setting.genesis(), judge.handOver()));
             forgetOlderDays();
         }
         return Entry.encodeAnswer(effects.verdicts());
+    }
+
+    /** Without the older ids, events of their days must be late here, whatever the committed horizon is. */
+    private void followErasure() throws IOException {
+        Optional<Erasure> erasure = Optional.ofNullable(older).flatMap(OlderLedger::erasure);
+        if (erasure.isPresent()) {
+            keepFrom(erasure.get().firstKeptDay());
+            erased.write(erasure.get());
+        }
     }
 
     /** Goes by the committed horizon alone, which no leader's lags behind. So an id is never unknown while its event is not late. */

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -15,4 +16,10 @@ public interface ErasableEntries {
 
     /** They must not overlap. Comes on any thread, also while the machine is not loaded. */
     List<Part> erasablePartsOf(byte[] entry);
+
+    /**
+     * Comes before an entry is written, in the same way. Throws if this replica could never apply it, because a {@link LogRewriter} has
+     * erased what it needs. The replica then starts again, and has not helped to commit the entry.
+     */
+    default void requireStorable(byte[] entry) throws IOException {}
 }

@@ -48,6 +48,16 @@ public interface RaftHost extends AutoCloseable {
     /** Destroys earlier days' keys in every log and snapshot here, whether its replica runs or not. See {@link ErasableEntries}. */
     void destroyKeysBefore(int day) throws IOException;
 
+    /** Whether the rewriter wants a group's files, whether its replica runs or not. A host that cannot rewrite says no. */
+    default boolean needsRewrite(long groupId, LogRewriter rewriter) throws IOException {
+        return false;
+    }
+
+    /** For a group that {@linkplain #needsRewrite needs it}. The caller must keep the group closed until this returns. */
+    default void rewrite(long groupId, LogRewriter rewriter) throws IOException {
+        throw new UnsupportedOperationException("this host rewrites no logs");
+    }
+
     /** The groups that have files here, open or not. */
     Set<Long> storedGroups() throws IOException;
 

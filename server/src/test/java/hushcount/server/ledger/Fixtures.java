@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -15,11 +17,15 @@ import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;
+import hushcount.server.store.Directories;
 import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Stamp;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -129,5 +135,20 @@ public final class Fixtures {
             }
         }
         return sums;
+    }
+
+    /** Whether a file under the folder has that number in plain. Also true if the files changed during the search. */
+    public static boolean holdsInPlain(Path folder, long number) {
+        String wanted = new String(new ByteWriter().writeLong(number).toByteArray(), ISO_8859_1);
+        try {
+            for (Path file : Directories.filesUnder(folder)) {
+                if (Files.readString(file, ISO_8859_1).contains(wanted)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException changedMeanwhile) {
+            return true;
+        }
     }
 }

@@ -13,18 +13,17 @@ import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.Fence;
-import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.store.DayKey;
 import hushcount.server.store.Directories;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.wire.ByteReader;
-import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
@@ -140,10 +139,10 @@ class LedgerServiceTest {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
             Event event = new Event(1, 0x0123_4567_89ab_cdefL, T0, "x");
             ledgers.send(1, event);
-            assertThat(onDisk(event.listenerHash())).isTrue();
+            assertThat(isReadable(event)).isTrue();
             long horizon = Minutes.startMillis(Minutes.firstOf(DAY + 1) + 60);
             ledgers.set(new Progress(null, NOON, 0, horizon, 0).with(Progress.Hold.COPIED));
-            until(() -> !onDisk(event.listenerHash()));
+            until(() -> !isReadable(event));
             assertThat(ledgers.offer("a", 1, new Event(2, 2, horizon, "x"))).isInstanceOf(Ingest.Busy.class);
             assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
                     .isEqualTo(Map.of("x/US", 1L));
@@ -158,7 +157,7 @@ class LedgerServiceTest {
             ledgers.send(1, event);
             int horizon = Minutes.firstOf(DAY + 1) + 60;
             ledgers.setClock(horizon);
-            until(() -> !onDisk(event.listenerHash()) && onDisk(track));
+            until(() -> !isReadable(event) && onDisk(track));
 
             ledgers.set(new Progress(null, horizon + 1, horizon, Minutes.startMillis(horizon + 1), 0));
             until(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == horizon);
@@ -172,10 +171,10 @@ class LedgerServiceTest {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
             Event event = new Event(1, 0x0123_4567_89ab_cdefL, T0, "x");
             ledgers.send(1, event);
-            assertThat(onDisk(event.listenerHash())).isTrue();
+            assertThat(isReadable(event)).isTrue();
             int horizon = Minutes.firstOf(DAY + 1) + 60;
             ledgers.set(new Progress(null, horizon, horizon - 1, Minutes.startMillis(horizon), 0));
-            until(() -> !onDisk(event.listenerHash()));
+            until(() -> !isReadable(event));
             until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
         }
     }
@@ -215,51 +214,30 @@ class LedgerServiceTest {
     }
 
     @Test
-    void aLoadThatDoesNotFitWaitsForMemoryAndSaysSo() throws IOException {
+    void aNodeWithoutMemoryHandsOverItsLeadButStillMakesAMajorityAndFeeds() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
-            LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);
-            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
-            ledgers.send(1, new Event(1, 1, T0, "x"));
-            ledgers.place(shard.withStoring("b"));
-            until(() -> ledgers.on("b").replicaStatus(1).orElseThrow().role() == ReplicaStatus.Role.STORING);
-            ledgers.on("b").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
-
-            ledgers.place(shard);
-
-            until(() -> ledgers.copy("b", 1)
-                    .filter(copy ->
-                            !copy.ready() && String.valueOf(copy.trouble()).contains("lacks the memory to load"))
-                    .isPresent());
-            assertThat(ledgers.copy("b", 1).orElseThrow().bytes()).isZero();
-
-            ledgers.on("b").shareMemory(() -> 0, () -> true);
-            until(() -> ledgers.copy("b", 1)
-                    .filter(copy -> copy.decides() && copy.bytes() > 0)
-                    .isPresent());
-        }
-    }
-
-    @Test
-    void anUnloadedCopyMakesAMajorityButNeitherJudgesNorFeedsUntilItHasLoaded() throws IOException {
-        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
-            LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);
             until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
             ledgers.send(1, new Event(1, 1, T0, "x"));
             ledgers.on("a").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
-            ledgers.place(shard.withStoring("a"));
-            until(() -> ledgers.on("a").replicaStatus(1).orElseThrow().role() == ReplicaStatus.Role.STORING);
-            assertThat(ledgers.copy("a", 1).orElseThrow().bytes()).isZero();
+            String successor = Eventually.obtain(
+                    "another leader",
+                    () -> Stream.of("b", "c")
+                            .filter(id -> ledgers.copy(id, 1)
+                                    .filter(LedgerCopy::leader)
+                                    .isPresent())
+                            .findFirst());
+            until(() -> ledgers.on("a").listenerBytes() == 0);
 
-            ledgers.network.isolate("c");
+            ledgers.network.isolate(successor.equals("b") ? "c" : "b");
             Event meanwhile = new Event(2, 2, T0, "y");
-            until(() -> ledgers.offer("b", 1, meanwhile) instanceof Ingest.Judged);
+            until(() -> ledgers.offer(successor, 1, meanwhile) instanceof Ingest.Judged);
             assertThat(ledgers.offer("a", 1, meanwhile)).isInstanceOf(Ingest.NotLeader.class);
             ledgers.setClock(NOON + 1);
             assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
                     .isEqualTo(Map.of("x/US", 1L, "y/US", 1L));
 
             ledgers.on("a").shareMemory(() -> 0, () -> true);
-            ledgers.place(shard);
+            ledgers.on(successor).shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
             until(() -> ledgers.offer("a", 1, meanwhile) instanceof Ingest.Judged(Verdicts verdicts)
                     && verdicts.verdict(0) == Verdict.DUPLICATE);
         }
@@ -539,7 +517,7 @@ class LedgerServiceTest {
     }
 
     /** Ends minutes, and publishes none, until a seal has split shard 1 on those nodes. */
-    private static void splitOn(BareLedgers ledgers, List<String> nodes) {
+    static void splitOn(BareLedgers ledgers, List<String> nodes) {
         while (!nodes.stream()
                 .allMatch(id -> ledgers.copy(id, 1).orElseThrow().children().contains(2))) {
             long now = ledgers.current().progress().testClockMillis();
@@ -578,7 +556,7 @@ class LedgerServiceTest {
     }
 
     /** Everything up to the next seal. */
-    private static DeltaFeed.Deltas minuteAfter(LedgerService node, Cursor from) {
+    static DeltaFeed.Deltas minuteAfter(LedgerService node, Cursor from) {
         List<Slice> slices = new ArrayList<>();
         DeltaFeed.Deltas last = new DeltaFeed.Deltas(slices, from, null);
         while (last.next().sealedMinute() == from.sealedMinute()) {
@@ -588,15 +566,16 @@ class LedgerServiceTest {
         return new DeltaFeed.Deltas(slices, last.next(), last.child());
     }
 
-    private boolean onDisk(long hash) {
-        String wanted = new String(new ByteWriter().writeLong(hash).toByteArray(), StandardCharsets.ISO_8859_1);
+    private boolean onDisk(long number) {
+        return Fixtures.holdsInPlain(root, number);
+    }
+
+    /** Listeners are stored under their day's keys, and must never be in plain. */
+    private boolean isReadable(Event event) {
         try {
-            for (Path file : Directories.filesUnder(root)) {
-                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(wanted)) {
-                    return true;
-                }
-            }
-            return false;
+            return onDisk(event.listenerHash())
+                    || Directories.filesUnder(root).stream()
+                            .anyMatch(file -> file.endsWith("day-" + DAY + "/key") && !DayKey.isDestroyed(file));
         } catch (IOException changedMeanwhile) {
             return true;
         }

@@ -5,6 +5,7 @@ import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
@@ -32,5 +33,9 @@ final class ArchivedBytes {
         } catch (NoSuchFileException | DamagedFileException e) {
             return 0;
         }
+    }
+
+    static void delete(Path snapshot) throws IOException {
+        Files.deleteIfExists(snapshot.resolve(FILE));
     }
 }

@@ -106,14 +106,18 @@ public final class LoadGuard {
     public synchronized Optional<Integer> review(List<Claim> claims) {
         accounts.keySet().retainAll(claims.stream().map(Claim::shard).toList());
         claims.forEach(this::note);
-        if (!memory.get().afterFreeing(-awaitedBytes()).full()) {
-            return Optional.empty();
-        }
-        Optional<Claim> spare = claims.stream()
+        List<Claim> spare = claims.stream()
                 .filter(claim -> claim.heldBytes > 0 && !accountOf(claim).isNeeded)
-                .max(Comparator.comparingInt(Claim::rank).thenComparingInt(Claim::shard));
-        spare.ifPresent(claim -> accountOf(claim).unloadedBytes = claim.heldBytes);
-        return spare.map(Claim::shard);
+                .toList();
+        long room = survivableBytes.getAsLong();
+        long roomWithoutThem = room + spare.stream().mapToLong(Claim::heldBytes).sum();
+        boolean areInTheWay = accounts.values().stream()
+                .anyMatch(each -> each.isNeeded && each.awaitedBytes > room && each.awaitedBytes <= roomWithoutThem);
+        Optional<Claim> last = spare.stream()
+                .max(Comparator.comparingInt(Claim::rank).thenComparingInt(Claim::shard))
+                .filter(_ -> areInTheWay || memory.get().full());
+        last.ifPresent(claim -> accountOf(claim).unloadedBytes = claim.heldBytes);
+        return last.map(Claim::shard);
     }
 
     private void note(Claim claim) {

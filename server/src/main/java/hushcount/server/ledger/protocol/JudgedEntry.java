@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * @param stamps the try numbers of the batches that were put to the fence, in their order
  */
 public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps, List<DayPart> days) {
-    /** Entries of versions 1, 2 and 4 hold events that are yet to be judged. */
+    /** Versions 1, 2, 4 and 5 belong to the package {@code legacy}. */
     private static final int VERSION = 3;
 
     private static final int USUAL_HEAD_BYTES = 64;

@@ -1,7 +1,10 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.state.RowSink;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.SipHash;
 
 /**
  * A view of an entry's rows for one day. Each row adds 1 to a key. The rows of counted events are in the order of their
@@ -23,11 +26,26 @@ public record Rows(byte[] bytes, int offset, int length) {
         return new Rows(in.array(), in.skip(length), length);
     }
 
-    static final class Writer {
+    /** One by one. {@link RowChecker} does the same faster, for rows that have effects. */
+    public void addTo(RowSink sink, Genesis.HashKey countKey) {
+        ByteReader in = new ByteReader(bytes, offset, length);
+        for (int minute = 0; in.hasRemaining(); ) {
+            int keyLength = in.readVarint();
+            if (keyLength == MINUTE_FOLLOWS) {
+                minute = in.readInt();
+            } else {
+                int start = in.skip(keyLength);
+                long hash = SipHash.hash64(countKey.k0(), countKey.k1(), bytes, start, keyLength);
+                sink.add(minute, hash, bytes, start, keyLength);
+            }
+        }
+    }
+
+    public static final class Writer {
         private final ByteWriter out = new ByteWriter();
         private int lastMinute = -1;
 
-        void add(int minute, byte[] key, int offset, int length) {
+        public void add(int minute, byte[] key, int offset, int length) {
             if (minute != lastMinute) {
                 lastMinute = minute;
                 out.writeByte(MINUTE_FOLLOWS).writeInt(minute);
@@ -36,7 +54,7 @@ public record Rows(byte[] bytes, int offset, int length) {
         }
 
         /** Valid until the next row is added. */
-        Rows view() {
+        public Rows view() {
             return new Rows(out.array(), 0, out.size());
         }
     }

@@ -25,6 +25,10 @@ final class Days {
         this.salt = salt;
     }
 
+    Days none() {
+        return new Days(salt, scratch);
+    }
+
     /** The latest day with a table; 0 if there is none. */
     int last() {
         return Arrays.stream(days).mapToInt(Day::number).max().orElse(0);

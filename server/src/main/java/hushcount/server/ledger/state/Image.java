@@ -37,12 +37,10 @@ public final class Image implements AutoCloseable {
     /**
      * Whether entries should wait for more pieces to be taken. Each event leaves an undo record on the heap until the
      * image is done. Their allowance grows with its progress, so entries slow down and do not stop.
-     *
-     * @param otherBytes what else the caller holds on the heap until then
      */
-    public boolean isOvertaken(long mostBytes, long otherBytes) {
+    public boolean isOvertaken(long mostBytes) {
         long undoBytes = left.stream().mapToLong(day -> day.dump().undoBytes()).sum();
-        return workLeft() > 0 && undoBytes + otherBytes > mostBytes * (1 - 0.75 * workLeft() / work);
+        return workLeft() > 0 && undoBytes > mostBytes * (1 - 0.75 * workLeft() / work);
     }
 
     /** The next piece, or null after the last. */

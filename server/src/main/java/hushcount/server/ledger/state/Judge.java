@@ -44,13 +44,12 @@ final class Judge {
 
     private final int[] undecided = new int[CAPACITY];
 
-    private boolean lackedRoom;
-
-    Judge(Genesis.HashKey countKey, Days days, Outflow outflow) {
+    /** @param sink takes the rows to the outflow */
+    Judge(Genesis.HashKey countKey, Days days, Outflow outflow, RowSink sink) {
         this.days = days;
         this.outflow = outflow;
         this.keys = new BlockKeys(countKey, events);
-        this.rows = new BlockRows(countKey, events, keys, outflow);
+        this.rows = new BlockRows(countKey, events, keys, sink);
     }
 
     /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}, as are those of days after the last. */
@@ -241,7 +240,6 @@ final class Judge {
                 codes[event] = verdictFor(fit).code();
             } else if (!hasRoom) {
                 codes[event] = Verdict.RETRY.code();
-                lackedRoom = true;
             } else if (fit == CapRule.Fit.FITS) {
                 int countedKeys = admission.count(minuteOfDay, id, events.listenerHashes[event], rows);
                 rows.count(event, countedKeys);
@@ -261,13 +259,6 @@ final class Judge {
             case POINTS -> Verdict.CAPPED_POINTS;
             case PER_HOUR -> Verdict.CAPPED_PER_HOUR;
         };
-    }
-
-    /** Whether an event was put off for lack of room since the last call. */
-    boolean takeLackedRoom() {
-        boolean lacked = lackedRoom;
-        lackedRoom = false;
-        return lacked;
     }
 
     private @Nullable CompiledDayRules bookOf(int day) {

@@ -17,6 +17,7 @@ import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,22 +31,15 @@ public final class Ledger implements AutoCloseable {
      * @param verdicts for each of its batches
      * @param split the shard that it split off
      * @param forgotDay whether a day has passed the horizon, whose listeners older images and entries still show
-     * @param lackedRoom whether an event was put off for lack of the room that listeners share
      */
     public record Effects(
             List<Verdicts> verdicts,
             List<Chunk> chunks,
             @Nullable Split split,
-            boolean forgotDay,
-            boolean lackedRoom) {}
+            boolean forgotDay) {}
 
-    /**
-     * A new shard and its first state. The caller closes it.
-     *
-     * @param handover all of that state but the listeners, for a {@link Twin} that has them already
-     */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    public record Split(int child, Image image, byte[] handover) implements AutoCloseable {
+    /** A new shard and its first state. The caller closes it. */
+    public record Split(int child, Image image) implements AutoCloseable {
         @Override
         public void close() {
             image.close();
@@ -58,6 +52,7 @@ public final class Ledger implements AutoCloseable {
     private final Fence fence;
     private final Judge judge;
     private Standing standing;
+    private RowSink recorder = (_, _, _, _, _) -> {};
 
     private Ledger(Genesis genesis, Scratch scratch, Standing standing, Outflow outflow, Fence fence) {
         this(genesis, standing, outflow, fence, new Days(genesis.countKey().k0(), scratch));
@@ -69,7 +64,10 @@ public final class Ledger implements AutoCloseable {
         this.outflow = outflow;
         this.fence = fence;
         this.days = days;
-        this.judge = new Judge(genesis.countKey(), days, outflow);
+        this.judge = new Judge(genesis.countKey(), days, outflow, (minute, hash, key, offset, length) -> {
+            outflow.add(minute, hash, key, offset, length);
+            recorder.add(minute, hash, key, offset, length);
+        });
     }
 
     /** The scratch takes heavy listeners' older ids. */
@@ -121,6 +119,10 @@ public final class Ledger implements AutoCloseable {
         return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), new Fence(), days);
     }
 
+    public Genesis.HashKey countKey() {
+        return genesis.countKey();
+    }
+
     public Standing standing() {
         return standing;
     }
@@ -159,9 +161,8 @@ public final class Ledger implements AutoCloseable {
         return new Image(standing, outflow, fence, days);
     }
 
-    /** The image of a ledger that is like this one, but has only the listeners that a split would take. */
-    public Image upperHalf() {
-        return new Image(standing.with(standing.range().split(2).getLast(), standing.children()), outflow, fence, days);
+    public Image imageWithoutListeners() {
+        return new Image(standing, outflow, fence, days.none());
     }
 
     /**
@@ -171,6 +172,16 @@ public final class Ledger implements AutoCloseable {
     public void forgetBefore(int day) {
         standing = standing.forgettingBefore(day);
         days.forgetBefore(day);
+    }
+
+    /** Frees all listeners, and leaves the rest as it is. */
+    public void dropListeners() {
+        days.forgetBefore(Integer.MAX_VALUE);
+    }
+
+    /** From now on that sink also gets each row that judging makes. */
+    public void recordRows(RowSink sink) {
+        recorder = sink;
     }
 
     public boolean hasDays() {
@@ -197,23 +208,28 @@ public final class Ledger implements AutoCloseable {
     }
 
     public Effects apply(Entry entry) {
-        return apply(entry, true);
+        return apply(entry, true, _ -> {});
     }
 
     /** Events of a later day than it must finish are left at {@code retry}. */
     public Effects applyWithoutNewDays(Entry entry) {
-        return apply(entry, false);
+        return apply(entry, false, _ -> {});
+    }
+
+    /** For an entry whose events were taken out. The consumer adds the rows that they led to. */
+    public Effects applyWithRows(Entry entry, Consumer<RowSink> rows) {
+        return apply(entry, false, rows);
     }
 
     /** The last day that it has a table for, or whose rules only it can follow. */
-    private int lastOwnDay() {
+    public int lastOwnDay() {
         return standing.rules().stream()
                 .filter(DayRules::needOlderTables)
                 .mapToInt(DayRules::day)
                 .reduce(days.last(), Math::max);
     }
 
-    private Effects apply(Entry entry, boolean beginsDays) {
+    private Effects apply(Entry entry, boolean beginsDays, Consumer<RowSink> rows) {
         Standing before = standing;
         standing = before.after(entry.rules(), entry.timeMillis());
         // Refused events are in the log too, though they leave nothing in a table.
@@ -233,25 +249,23 @@ public final class Ledger implements AutoCloseable {
             verdicts.add(
                     fence.admit(batch.stamp()) ? judge.judge(standing, batch, lastDay) : new Verdicts(batch.count()));
         }
-        return new Effects(verdicts, outflow.drain(), split, forgotDay, judge.takeLackedRoom());
+        rows.accept(outflow);
+        return new Effects(verdicts, outflow.drain(), split, forgotDay);
     }
 
     /** The child takes the upper half's listeners. Rows name no listener, so those that wait for a later minute stay. */
     private Split splitOff(int child) {
         Standing upper = standing.with(standing.range().split(2).getLast(), List.of());
         Outflow empty = new Outflow(genesis, outflow.end().child(child));
-        ByteWriter handover = new ByteWriter();
-        upper.writeTo(handover);
-        empty.writeTo(handover);
         // A try names its shard, so none that was sent to this one can reach the child.
         Image image = new Image(upper, empty, new Fence(), days);
         standing = standing.withoutChild(child);
         days.narrowTo(standing.range());
-        return new Split(child, image, handover.toByteArray());
+        return new Split(child, image);
     }
 
     @Override
     public void close() {
-        days.forgetBefore(Integer.MAX_VALUE);
+        dropListeners();
     }
 }

@@ -6,14 +6,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a ledger from records. A snapshot's are the pieces of an {@link Image}. A child's seed goes on after them:
+ * Makes a ledger from records. A snapshot's are the pieces of an {@link Image}. A child's seed that version 3 wrote goes on after them:
  *
  * <pre>
  * seed: an image of the parent's upper half, end, the parent's entries until the split, end, the handover
  * </pre>
  */
 public final class Rebuild implements AutoCloseable {
-    static final byte[] END_OF_PART = {};
 
     private enum Part {
         IMAGE,
@@ -26,11 +25,6 @@ public final class Rebuild implements AutoCloseable {
     private final boolean formatOne;
     private Part part = Part.IMAGE;
     private @Nullable Ledger ledger;
-    private boolean lackedRoom;
-
-    public Rebuild(Genesis genesis, Scratch scratch) {
-        this(genesis, scratch, false);
-    }
 
     /** With {@code formatOne}, the image's pieces have the first stored format. */
     public Rebuild(Genesis genesis, Scratch scratch, boolean formatOne) {
@@ -55,7 +49,7 @@ public final class Rebuild implements AutoCloseable {
                         ledger.load(record);
                     }
                 }
-                case ENTRIES -> lackedRoom |= ledger.apply(Entry.decode(record)).lackedRoom();
+                case ENTRIES -> ledger.apply(Entry.decode(record));
                 case HANDOVER -> ledger = ledger.becomeChild(record);
             }
         }
@@ -66,14 +60,6 @@ public final class Rebuild implements AutoCloseable {
         Ledger built = Objects.requireNonNull(ledger);
         ledger = null;
         return built;
-    }
-
-    boolean hasImage() {
-        return part != Part.IMAGE;
-    }
-
-    boolean lackedRoom() {
-        return lackedRoom;
     }
 
     @Override

@@ -6,6 +6,7 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.LogEnd;
+import hushcount.server.raft.LogRewriter;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicatedMachine;
@@ -15,6 +16,7 @@ import hushcount.server.raft.gate.Testimonies;
 import hushcount.server.raft.link.Detour;
 import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.log.ReplicaFiles;
+import hushcount.server.raft.log.ReplicaRewrite;
 import hushcount.server.raft.log.SnapshotFetcher;
 import hushcount.server.raft.log.StoredReplica;
 import hushcount.server.raft.run.RatisRun;
@@ -169,6 +171,19 @@ public final class RatisHost implements RaftHost {
     @Override
     public void destroyKeysBefore(int day) throws IOException {
         DayKeys.destroyBefore(directory, day);
+    }
+
+    @Override
+    public boolean needsRewrite(long groupId, LogRewriter rewriter) throws IOException {
+        return new ReplicaRewrite(files(new GroupLink(peers, groupId, tuning)), rewriter).isWanted();
+    }
+
+    @Override
+    public void rewrite(long groupId, LogRewriter rewriter) throws IOException {
+        if (replicas.containsKey(groupId)) {
+            throw new IllegalStateException("group " + groupId + " is open");
+        }
+        new ReplicaRewrite(files(new GroupLink(peers, groupId, tuning)), rewriter).run();
     }
 
     @Override

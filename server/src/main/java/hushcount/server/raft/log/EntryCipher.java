@@ -50,6 +50,7 @@ final class EntryCipher {
             return entry;
         }
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        known.requireStorable(bytes);
         List<Part> parts = known.erasablePartsOf(bytes);
         if (parts.isEmpty()) {
             return entry;
@@ -105,7 +106,7 @@ final class EntryCipher {
                 .build();
     }
 
-    private static boolean isEncrypted(LogEntryProto entry) {
+    static boolean isEncrypted(LogEntryProto entry) {
         return entry.getStateMachineLogEntry().hasStateMachineEntry();
     }
 

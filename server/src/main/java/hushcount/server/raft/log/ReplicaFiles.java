@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
  * seed/              a first state, not yet adopted
  * draft/, incoming/  a snapshot being written, or being copied
+ * replacement/       a sealed snapshot that is taking the place of one with the same name
  * damaged/           what failed its checks, kept until the replica has caught up again
  * </pre>
  */
@@ -142,6 +143,10 @@ public final class ReplicaFiles {
         return directory.resolve("draft");
     }
 
+    Path replacement() {
+        return directory.resolve("replacement");
+    }
+
     public Path incoming() {
         return directory.resolve("incoming");
     }
@@ -238,6 +243,9 @@ public final class ReplicaFiles {
         }
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
+        if (Files.exists(replacement())) {
+            adopt(replacement());
+        }
         DamagedFileException damage = snapshotDamage;
         snapshotDamage = null;
         if (damage != null && Files.exists(snapshotAt(label))) {
