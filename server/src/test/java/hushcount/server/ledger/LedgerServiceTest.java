@@ -29,7 +29,6 @@ import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
-import hushcount.wire.Verdicts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -358,7 +357,8 @@ class LedgerServiceTest {
     void copiesThatSleptThroughARescueDoNotComeBack() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event writtenOff = new Event(2, 2, T0, "x");
             ledgers.send(1, writtenOff);
@@ -387,7 +387,8 @@ class LedgerServiceTest {
     void norDoesTheChildThatTheySplitOff() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(100, 1, T0, "x"));
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event writtenOff = new Event(userOfUpperHalf(), 2, T0, "x");
             ledgers.send(1, writtenOff);
@@ -450,7 +451,8 @@ class LedgerServiceTest {
     void theOtherCopiesOutlastASurvivorThatLacksARelease() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             ledgers.send(1, new Event(1, 1, T0, "x"));
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event missed = new Event(2, 2, T0, "x");
             ledgers.send(1, missed);
@@ -480,7 +482,8 @@ class LedgerServiceTest {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             Event ordinary = new Event(1, 1, T0, "x");
             ledgers.send(1, ordinary);
-            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            until(() ->
+                    ledgers.copy("c", 1).filter(copy -> copy.leadBytes() > 0).isPresent());
             ledgers.stop("c");
             Event early = new Event(2, 2, T0 + 10 * Minutes.MILLIS, "x");
             until(() -> Stream.of("a", "b")

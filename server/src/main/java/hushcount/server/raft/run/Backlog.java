@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Backlog {
     /** Of a replica that leads. */
     private static final long NONE = 0;
-    /** Of one that only stores, or is silent. */
+    /** Of one whose load is put off, or that is silent. */
     private static final long ENDLESS = Long.MAX_VALUE;
 
     private final ReplicaParts parts;
@@ -42,7 +42,7 @@ public final class Backlog {
         if (run.isLeader()) {
             return NONE;
         }
-        if (run.storesOnly()) {
+        if (run.driver().isPutOff()) {
             return ENDLESS;
         }
         long loaded = run.driver().loadedIndex();

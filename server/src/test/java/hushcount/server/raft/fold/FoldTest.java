@@ -1,11 +1,11 @@
 package hushcount.server.raft.fold;
 
+import static hushcount.server.raft.fold.OlderFolds.FOLDED;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
-import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.raft.host.FailedReads;
 import hushcount.server.raft.host.NumberList;
@@ -13,7 +13,6 @@ import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,12 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replicas erase without a leader, and come back with all that was acknowledged. */
+/** Replicas that an older release has folded come back with all that was acknowledged. */
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
 class FoldTest {
-    private static final String FOLDED = "has erased";
 
     @TempDir
     Path root;
@@ -72,10 +72,11 @@ class FoldTest {
     }
 
     @Test
-    void twoThatKeptRunningGoOnWithoutTheThirdWhoseLastEntryIsDropped() {
+    void twoGoOnWithoutADeadThirdWhoseLastEntryIsDropped() {
         fold(leader, follower, laggard);
         group.stop(leader);
         group.network.heal();
+        group.declareDead(leader);
         group.assertNothingLost();
         group.start(leader);
         group.assertNothingLost();
@@ -94,13 +95,6 @@ class FoldTest {
     }
 
     @Test
-    void twoThatKeptRunningPassOverANewerFoldThatCannotCall() {
-        fold(leader, follower, laggard);
-        goOnWhileMute(leader);
-        assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
-    }
-
-    @Test
     void restartedFoldsPassOverAnEqualOneThatCannotCall() {
         foldAtOnePlace();
         group.stopAll();
@@ -115,25 +109,9 @@ class FoldTest {
         group.stop("c");
         group.network.dropCallsFrom("a");
         group.network.cut((_, _) -> false);
-        group.awaitProblem("b", "waiting for the others to copy");
+        group.await("b to be elected", () -> { group.tellOfDeaths("c"); return group.status("b").problem().contains("waiting for the others to copy"); });
         group.start("c");
         goOnWhileMute("a");
-    }
-
-    @Test
-    @KnownBug(ids = "H79", shownBy = "a leader beside a fold that nobody can call")
-    void foldsThatRestartGoOnBesideOneThatNobodyCanCall() {
-        fold(leader, follower, laggard);
-        group.stopAll();
-        group.network.heal();
-        group.network.dropCalls((_, to) -> to.equals(laggard));
-        group.startAll();
-
-        assertThat(Eventually.holdsWithin(
-                        TestGroup.TUNING.longMending(),
-                        () -> group.currentLeader().isPresent()))
-                .as("a leader beside a fold that nobody can call")
-                .isTrue();
     }
 
     @Test
@@ -172,23 +150,35 @@ class FoldTest {
     }
 
     @Test
-    void aCopyWithNothingOverdueJoinsTheElection() {
+    void aCopyThatWasNotFoldedJoinsTheElection() {
         fold(follower);
         group.stop(leader);
         group.network.heal();
+        group.declareDead(leader);
         group.assertNothingLost();
     }
 
+    @ParameterizedTest(name = "it has a snapshot: {0}")
+    @ValueSource(booleans = {false, true})
+    void theNewestLogWinsAgainstTwoFolds(boolean withSnapshot) {
+        if (withSnapshot) {
+            group.node(leader).replica().snapshotSoon();
+            group.await("a snapshot", () -> group.status(leader).snapshotIndex() >= 0);
+        }
+        fold(follower, laggard);
+        group.stopAll();
+        group.network.heal();
+
+        group.startAll().assertNothingLost();
+    }
+
     @Test
-    void twoThatRestartAndCannotFoldGoOnBesideAFold() {
+    void twoThatWereNotFoldedGoOnBesideAFold() {
         fold(laggard);
         group.stop(leader, follower);
         group.network.heal();
-        for (String node : List.of(leader, follower)) {
-            var machine = new NumberList();
-            machine.failsFolds = true;
-            group.start(node, machine);
-        }
+        group.start(leader);
+        group.start(follower);
         group.assertNothingLost();
     }
 
@@ -264,13 +254,14 @@ class FoldTest {
                             .count()
                     == 1;
         });
-        group.members().forEach(node -> group.node(node).machine().overdue = true);
-        group.members().forEach(node -> group.awaitProblem(node, FOLDED));
+        fold("a", "b", "c");
     }
 
     private void fold(String... nodes) {
-        List.of(nodes).forEach(node -> group.node(node).machine().overdue = true);
+        group.stop(nodes);
         for (String node : nodes) {
+            assertThatCode(() -> OlderFolds.leaveOn(group, node)).doesNotThrowAnyException();
+            group.start(node);
             group.awaitProblem(node, FOLDED);
             assertThat(group.logHolds(node, "listener")).isFalse();
         }
