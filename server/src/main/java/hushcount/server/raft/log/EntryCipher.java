@@ -50,6 +50,7 @@ final class EntryCipher {
             return entry;
         }
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        known.requireStorable(bytes);
         List<Part> parts = known.erasablePartsOf(bytes);
         if (parts.isEmpty()) {
             return entry;
