@@ -42,22 +42,25 @@ public final class Planner {
     private final ControllerState state;
     private final NodeReports nodeReports;
     private final NodePool pool;
-    
-/**
- * The memory that all listeners take, by the shard that implies the least. Hashing makes shards alike, but one that has just
- * split still reports the size of both halves.
- */
-private final double allLeadBytes;
 
-private int nextLedgerId;
+    /**
+     * The memory that all listeners take, by the shard that implies the least. Hashing makes shards alike, but one that has just
+     * split still reports the size of both halves.
+     */
+    private final double allLeadBytes;
+
+    private int nextLedgerId;
     private int splitting;
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
         this.nodeReports = nodeReports;
         this.pool = new NodePool(state, nodeReports);
-        this.allLeadBytes = state.topology().ledgers().stream().mapToDouble(shard -> nodeReports.leadBytes(shard) / Placements.weight(shard)).min().orElse(0);
-this.nextLedgerId = state.policy().nextLedgerId();
+        this.allLeadBytes = state.topology().ledgers().stream()
+                .mapToDouble(shard -> nodeReports.leadBytes(shard) / Placements.weight(shard))
+                .min()
+                .orElse(0);
+        this.nextLedgerId = state.policy().nextLedgerId();
     }
 
     /**
