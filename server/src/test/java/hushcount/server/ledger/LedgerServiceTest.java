@@ -29,6 +29,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -139,7 +139,7 @@ class OlderDayTest {
             assertThat(ledgers.send(1, OLD).verdict(0)).isEqualTo(Verdict.DUPLICATE);
 
             ledgers.on("b").shareMemory(() -> 0, () -> true);
-            until(() -> is(ledgers, "b", copy -> copy.ready() && copy.bytes() > 0));
+            until(() -> is(ledgers, "b", copy -> copy.ready() && copy.leadBytes() > 0));
         }
     }
 
@@ -151,7 +151,8 @@ class OlderDayTest {
 
             ledgers.stop("a");
 
-            until(() -> Stream.of("b", "c").anyMatch(id -> is(ledgers, id, copy -> copy.leader() && copy.bytes() > 0)));
+            until(() ->
+                    Stream.of("b", "c").anyMatch(id -> is(ledgers, id, copy -> copy.leader() && copy.leadBytes() > 0)));
         }
     }
 

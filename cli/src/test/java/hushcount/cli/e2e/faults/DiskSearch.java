@@ -3,7 +3,9 @@ package hushcount.cli.e2e.faults;
 import hushcount.cli.e2e.Play;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
+import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
+import hushcount.server.store.DayKey;
 import hushcount.server.store.Directories;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.SipHash;
@@ -13,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads every file of some nodes or folders. */
@@ -25,11 +29,30 @@ final class DiskSearch {
         return findsListeners(folders, nodes.getFirst(), plays);
     }
 
+    /** Whether their listeners can still be read: in plain, or because a key of their day has not been destroyed. */
     static boolean findsListeners(List<Path> folders, LocalNode anyNode, List<Play> plays) {
         Genesis.HashKey key = listenerKey(anyNode);
         List<String> hashes =
                 plays.stream().map(play -> listenerHash(key, play.user())).toList();
-        return !find(folders, text -> hashes.stream().filter(text::contains)).isEmpty();
+        return !find(folders, text -> hashes.stream().filter(text::contains)).isEmpty() || findsKeys(folders, plays);
+    }
+
+    private static boolean findsKeys(List<Path> folders, List<Play> plays) {
+        Set<String> names = plays.stream()
+                .map(play -> "day-" + Minutes.day(Minutes.of(play.time().toEpochMilli())) + "/key")
+                .collect(Collectors.toSet());
+        try {
+            for (Path folder : folders) {
+                for (Path file : Directories.filesUnder(folder)) {
+                    if (names.stream().anyMatch(file::endsWith) && !DayKey.isDestroyed(file) && Files.exists(file)) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        } catch (IOException changedMeanwhile) {
+            return findsKeys(folders, plays);
+        }
     }
 
     static List<String> find(List<Path> folders, Function<String, Stream<String>> inFile) {

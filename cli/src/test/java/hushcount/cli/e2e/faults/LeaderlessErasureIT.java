@@ -58,8 +58,8 @@ class LeaderlessErasureIT {
             drill.pushClock(MIDNIGHT.plus(ofMinutes(61)));
             drill.await("erasure", () -> !DiskSearch.findsListeners(drill.running(), old));
             List<String> problems = drill.awaitStatus(
-                            "a lone copy's word",
-                            status -> status.problems().stream().anyMatch(problem -> problem.contains("has erased"))
+                            "a shard with a lone copy",
+                            status -> status.problems().stream().anyMatch(ONE_LEFT.asMatchPredicate())
                                     && status.nodes().stream()
                                                     .filter(node -> node.state().equals("silent"))
                                                     .count()

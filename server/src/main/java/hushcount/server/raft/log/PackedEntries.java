@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import hushcount.server.raft.LogRewriter;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
@@ -7,9 +8,11 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
@@ -52,19 +55,53 @@ public final class PackedEntries implements Closeable {
 
     /** Puts the machine in the state of a verified snapshot, which nearly always has no packed entries. */
     static void restore(Path snapshot, ReplicatedMachine machine) throws IOException {
-        List<Path> packed = filesIn(snapshot);
-        if (packed.isEmpty() || Directories.list(snapshot).stream().anyMatch(file -> !isNamed(file, "."))) {
-            machine.restore(snapshot);
-        } else {
+        if (areAllOf(snapshot)) {
             machine.reset();
+        } else {
+            machine.restore(snapshot);
         }
-        for (Path file : packed) {
+        for (Path file : filesIn(snapshot)) {
             try (var input = new ChecksummedInput(file, FORMAT)) {
                 while (input.hasMore()) {
                     machine.apply(input.readLong(), input.readSized());
                 }
             }
         }
+    }
+
+    /** The first entry, if the snapshot has no state but packed entries. */
+    static Optional<byte[]> firstOfWholeLog(Path snapshot) throws IOException {
+        if (!areAllOf(snapshot)) {
+            return Optional.empty();
+        }
+        try (var input = new ChecksummedInput(filesIn(snapshot).getFirst(), FORMAT)) {
+            if (!input.hasMore()) {
+                return Optional.empty();
+            }
+            var _ = input.readLong();
+            return Optional.of(input.readSized());
+        }
+    }
+
+    /** Replaces the draft's links to the snapshot's packed entries. */
+    static void rewrite(Path snapshot, Path draft, LogRewriter rewriter) throws IOException {
+        for (Path file : filesIn(snapshot)) {
+            Path link = draft.resolve(file.getFileName());
+            Files.delete(link);
+            try (var input = new ChecksummedInput(file, FORMAT);
+                    var rewritten = new ChecksummedOutput(link, FORMAT)) {
+                while (input.hasMore()) {
+                    rewritten.writeLong(input.readLong());
+                    rewritten.writeSized(rewriter.rewriteEntry(input.readSized()));
+                }
+                rewritten.commitUnsynced();
+            }
+        }
+    }
+
+    private static boolean areAllOf(Path snapshot) throws IOException {
+        return !filesIn(snapshot).isEmpty()
+                && Directories.list(snapshot).stream().allMatch(file -> isNamed(file, "."));
     }
 
     private static List<Path> filesIn(Path snapshot) throws IOException {

@@ -37,7 +37,9 @@ public final class ReplicaRewrite {
             return true;
         }
         if (!snapshots.isEmpty() || Files.exists(files.seed())) {
-            return rewriter.wantsSnapshot(snapshots.isEmpty() ? files.seed() : snapshots.getLast());
+            Path snapshot = snapshots.isEmpty() ? files.seed() : snapshots.getLast();
+            Optional<byte[]> packed = PackedEntries.firstOfWholeLog(snapshot);
+            return packed.isPresent() ? rewriter.wantsLog(packed.get()) : rewriter.wantsSnapshot(snapshot);
         }
         for (LogSegment segment : files.log().segments()) {
             List<LogEntryProto> entries = new ArrayList<>();
@@ -100,6 +102,7 @@ public final class ReplicaRewrite {
             }
         }
         rewriter.rewriteSnapshot(draft);
+        PackedEntries.rewrite(snapshot, draft, rewriter);
         files.snapshotLabel().seal(draft);
     }
 

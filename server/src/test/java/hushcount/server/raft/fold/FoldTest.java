@@ -109,7 +109,10 @@ class FoldTest {
         group.stop("c");
         group.network.dropCallsFrom("a");
         group.network.cut((_, _) -> false);
-        group.await("b to be elected", () -> { group.tellOfDeaths("c"); return group.status("b").problem().contains("waiting for the others to copy"); });
+        group.await("b to be elected", () -> {
+            group.tellOfDeaths("c");
+            return group.status("b").problem().contains("waiting for the others to copy");
+        });
         group.start("c");
         goOnWhileMute("a");
     }
