@@ -163,7 +163,7 @@ public final class Judging {
     private void openEpoch() {
         Position committed = recent.newest().position;
         lastOpening = (committed.isAfter(lastOpening) ? committed : lastOpening).nextEpoch((int) host.randomLong());
-        tagOfEpoch = host.randomLong();
+        tagOfEpoch = drawTag();
         isOpening = true;
         host.propose(lastOpening, new JudgedEntry(lastOpening, Advance.none(0), List.of(), List.of()).encode());
     }
@@ -283,6 +283,11 @@ public final class Judging {
             current.abandonPass();
         }
         return true;
+    }
+
+    /** Tests that need the same noise in every run know this method by its name. */
+    private long drawTag() {
+        return host.randomLong();
     }
 
     /** One tag must never seal a minute in two histories, not even by a request that was on its way while the epoch changed. */
