@@ -26,6 +26,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [listener-table.md](listener-table.md) | The first off-heap layout of listeners' ids and caps, and snapshots that do not stall |
 | | [bounded-state.md](bounded-state.md) | Flat slots, ids that expire, and a filter against count-min for plays by key |
 | | [judging-once.md](judging-once.md) | The ledger whose leader alone judges: its protocol, the evidence for it, and what remains to do |
+| | [older-day.md](older-day.md) | Finishing an older format's day: its memory, and erasing it without a leader |
 | | [ledger-files.md](ledger-files.md) | Runs, images and id files, erasing by keys, and what a follower pays |
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |

@@ -420,3 +420,19 @@ It still leaves out a second top-level class in a file, and no test has one.
 
 `PausedPipeTest.aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows` is deleted. It demanded the guess that forged events ([R6](bugs/R6.md)), and contradicts `norIsALongerCellReadAsRows`, which now passes.
 `aStrayQuoteIsNamedAndCostsOnlyItsOwnLine` still checks that every sound row is read, and now also that the quote's line is named.
+
+## The ledger that judged twice is deleted
+
+| Test | Now |
+|---|---|
+| `LedgerMachineTest`: a snapshot that falls behind, splits, archived ids and the disk's floor | `OlderLedgerTest`, with the same workloads and margins. A seed no longer notes its archived ids, so its load is overestimated, and that assertion is gone. |
+| `LedgerMachineTest`: rot in an outbox file | `OutboxRotTest`, on the new machine |
+| `LedgerMachineTest`: a split prepared in steps, and an event that the parent had no room for; `SplitsTest` | Deleted. No child is built ahead of its split or held in memory for its replica. `OlderLedgerTest` and `JudgingTest` have the splits that remain. |
+| `LedgerMachineTest`: three cases of folding, two expected to fail | `LogEraserTest` and `OlderDayTest` erase across a split. Erasing by keys needs no memory; for an older format, `LogEraserTest` expects a refusal. |
+| `LoneCopyErasureTest` | `KeyErasureTest`, and `OlderDayTest` for an older format. They wait the usual minute, where two cases waited 15 s. |
+| `LoadGuardTest`, `ShortMemoryTest`, `LedgerServiceTest.aLoadThatDoesNotFit…` | `legacy.LoadGuardTest` and `OlderDayTest`. The case of two nodes that give up their common shard is gone, since a preferred leader is never unloaded. |
+| `LedgerServiceTest.anUnloadedCopyMakesAMajority…` | `aNodeWithoutMemoryHandsOverItsLead…`, with the same faults |
+| `LedgerServiceTest`'s erasures, `EnduranceIT`, `LeaderlessErasureIT` | A listener counts as on disk if its hash is there in plain, or a key of its day is whole. The hash alone is never found any more. |
+| `LeaderlessErasureIT` | Waits for `status` to name a lone copy, where it waited for the words of a fold. |
+| `JudgingOnceSeedsTest` | Deleted, since every seed now runs this ledger. |
+| `FixedSecrets` | Also fixes an epoch's tag. Without that, `FixedSecretsIT` failed, and `EstimatesIT` depended on luck. |

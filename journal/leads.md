@@ -14,9 +14,8 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - By reading, the sound start of a damaged Raft segment is copied through the cache.
 - By reading, a long withheld release can leave more keys than the counters may hold, and a copy that is not caught up does not move for relief.
 - `/readyz` turns 200 after 30 s although the node's copy of a ledger is stopped.
-- Folds ([N14](bugs/N14.md)) are not in the simulation, and were not tried with large states. [H79](bugs/H79.md) has a doubt about rolled-back voters in groups of more than three.
-- Seen once: a folded shard had no leader while one of its restarted nodes had a full disk.
-- By reading, a node with an old view folds by the last lateness that it knows. If all writes in `data` fail, a node exits at its start, so it cannot testify ([H37](bugs/H37.md)).
+- [An older format's day](older-day.md) is not in the simulation, and its erasure without a leader was not tried with large states.
+- By reading, a node with an old view erases by the last lateness that it knows. If all writes in `data` fail, a node exits at its start, so it cannot testify ([H37](bugs/H37.md)).
 - `bench/planted/run` calls `acknowledge-before-sync` missed, in two of two runs. The checker does fail it, but because the cluster stops after the power cut, and not for lost events.
 - By reading, [H91](bugs/H91.md) may strike the new ledgers of an abandoned day too. An upgrade from 2.0.0 after a rescue in mid-split was not run.
 - Seen once: around a stop by SIGTERM, a node logged counter shards as damaged by `ClosedByInterruptException`. Its counts were the same after the restart.

@@ -1,4 +1,6 @@
-# H79: folds could wait for ever where a group had healed by itself (partly fixed)
+# H79: folds could wait for ever where a group had healed by itself
+
+**Ended** with folding: a copy that [erases without a leader](N14.md) now stays an ordinary Raft replica. The election below remains only to open folders that 3.0.0 left folded, and then needs all copies to answer, as any upgrade does. The rest describes 3.0.0.
 
 **Found by** two models that tested the fix of [N14](N14.md), and had not written it. That fix brought it. Neither saw an event lost or counted twice.
 

@@ -1,4 +1,6 @@
-# H89: restarted copies would not fold a finished split, so their shard stopped (partly fixed)
+# H89: restarted copies would not fold a finished split, so their shard stopped
+
+**Ended** with folding: [erasing without a leader](N14.md) now leaves every entry in the log, so a split is applied afterwards as usual. `OlderDayTest` and `LogEraserTest` show it for an older format's day. The rest describes 3.0.0.
 
 **Found by** a model that tested the fix of [H79](H79.md), and had not written it. It came with the folds of [N14](N14.md). No event was lost.
 
