@@ -31,8 +31,7 @@ import java.util.stream.IntStream;
 /** A node's real link to the controller, with imagined shards that close each minute the moment it ends. */
 final class StandInNode implements AutoCloseable {
     private static final long ROOM_BYTES = 1 << 30;
-    private static final NodeMemory MEMORY =
-            new NodeMemory(ROOM_BYTES, new Space(ROOM_BYTES, ROOM_BYTES), 0);
+    private static final NodeMemory MEMORY = new NodeMemory(ROOM_BYTES, ROOM_BYTES, 0);
 
     private final String self;
     private final PeerNetwork peers;
