@@ -420,3 +420,25 @@ It still leaves out a second top-level class in a file, and no test has one.
 
 `PausedPipeTest.aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows` is deleted. It demanded the guess that forged events ([R6](bugs/R6.md)), and contradicts `norIsALongerCellReadAsRows`, which now passes.
 `aStrayQuoteIsNamedAndCostsOnlyItsOwnLine` still checks that every sound row is read, and now also that the quote's line is named.
+
+## No copy only stores, and none folds
+
+A replica that is restarted with its load put off also has no state, logs entries and votes. It stands in for the storing one below, with the same assertions.
+
+| Test | What became of it |
+|---|---|
+| `StoringTest` | `PutOffLoadTest`, all three cases |
+| `LoadingTest`, `BacklogTest`, `FailedReadsTest`, `SoakTest`, and the rotten survivor of `DamageTest` | The stand-in. `SoakTest` draws the same faults, and has one more restart in those rounds. |
+| `DamageTest.damageThatTheStartDidNotRead…` | **One case fewer.** Only a storing copy read its files without loading them. |
+| `FileWatchTest`, two cases | The third copy applies the log like the others, and must make the same attempts to mend its files |
+| `MembersTest.aLeaderThatIsToldToStore…` | The leader of the stuck move restarts and does not load |
+| `SegmentErasureTest.aReplicaThatOnlyStores…` | `aReplicaThatWasLoadingErasesOnceItHasCaughtUp`. `KeyErasureTest` and `OlderDayTest` have erasure without a loaded state or a leader. |
+| `KnownLimitsTest.aSecondFaultDoesNotWaitForALoad`, expected to fail | Passes in `LoadingTest`, since the third copy has its state |
+| `FoldTest`, `FoldSoakTest` | `OlderFolds` folds a stopped node's files as 3.0.0 did. Every fold has therefore restarted, so the three cases that go on without a third node now declare it dead. New: a log that was not folded wins against two folds. |
+| `FoldTest.twoThatKeptRunningPassOverANewerFoldThatCannotCall` | Deleted, since no fold can have kept running |
+| `FoldTest.foldsThatRestartGoOnBesideOneThatNobodyCanCall`, expected to fail (H79) | Deleted. No folder of format 4 can get there. **Folders that 3.0.0 left folded still wait until that link is mended.** |
+| `SeededTest`; `PlacementReconcilerTest.aLeaderWithAnOldView…` | Deleted with `isSeeded`, which only folding used, and with the storing copy in the view |
+| `StoringPlannerTest` | `LeadPlannerTest`: an even start, a dead node, a broken and a left-out copy, and the warning about a failure |
+| `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
+| `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
+| `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |

@@ -77,3 +77,16 @@ for those two paths only, until it has a view. `status` stays a 503 there, since
 no token, so its warnings carry no figures.
 
 A node compares its clock with the nearest of two peers', so that one wrong clock accuses only its own node.
+
+## The figures of 3.0.0
+
+[Judging once](judging-once.md) has replaced this design.
+
+One run each of a local cluster on a busy 32-core machine, under `generate --shape even` with `caps.points = 120`. Each node's share was set by
+`-Dhushcount.memory.bytes`. These runs check no counts; the simulation's `FULL_MEMORY` fault does.
+
+| Nodes' shares, MiB | Events a second | Result |
+|---|---|---|
+| 700, 2,500, 2,500 | 20,000 | The small node filled, 25 s after its warning. Ingest kept its rate, with an ack p99 of at most 0.72 s in any 5 s. `status` was clear 25 s after a fourth node was added. |
+| 800, 800, 800 | 20,000 | Ingest stopped at 326 MiB of listeners. The nodes began to unload at about 226. Releases went on. |
+| 800, 800, 800, and then 2,500 | 10,000 | The added node had its six copies 35 s after `add-node`. Ingest waited 8 s before its first, and went on until 540 MiB. |

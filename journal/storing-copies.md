@@ -74,3 +74,18 @@ to counters (13), the compilers (10), the start (2) and the network (2), and onl
 - **After a power cut on nearly full nodes, the system killed three of thirty while they loaded.** The controller unloads a copy only while another decides.
   A node now puts off a load that does not fit, except for a shard's first deciding copy. A local node that restarted with too little memory for two
   copies stayed within it; real machines have not run that either.
+
+## The figures of 3.0.0
+
+[Judging once](judging-once.md) has replaced this design.
+
+Local clusters of three nodes with TLS, under `generate --shape even` with 192 points and 13 a key, on a 32-core AMD EPYC machine that other work kept at
+a load of 50 to 150. Clusters that are compared ran side by side, once. The generator does not check counts.
+
+| | Three copies decide | Two decide |
+|---|---|---|
+| The nodes' CPU-seconds for two minutes at 500,000 events a second | 174 | 156 |
+| Acknowledgements waited after each of twelve kills at 30,000 a second, with two shards a node: median and worst | 1.5 s, 1.6 s | **1.7 s, 1.9 s** |
+
+With one core a node and 220,000 events a second, a node that restarted with 0.4 GB of snapshots and 1 GB of log voted after **19 s** and was `up` after
+**48 s**, where the aims are 10 and 30. A kill of its peer 30 s after that restart held acknowledgements for 1.2 s.
