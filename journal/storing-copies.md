@@ -5,8 +5,8 @@
 Three copies each judged every event, which was a third of all CPU and most of the memory. And a restarted node read its snapshots and
 logs, and replayed them, before it voted: 66 to 175 s on one core at 60% load, in which a second fault stopped ingest.
 
-Both have one cure: a replica that syncs and votes without having its state. The manual
-describes the result. Unless it says otherwise, a figure here is one run on a shared 32-core machine at a load of 20 to 150.
+Both have one cure: a replica that syncs and votes without having its state.
+Unless it says otherwise, a figure here is one run on a shared 32-core machine at a load of 20 to 150.
 
 ## The design
 
