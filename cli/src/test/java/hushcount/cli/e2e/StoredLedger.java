@@ -78,15 +78,19 @@ record StoredLedger(List<Batch> sent, Instant clock, Outcome outcome) {
                 counts.add(countsAt(cluster, minute, Map.of("region", "US")));
                 counts.add(countsAt(cluster, minute, Map.of()));
             }
-            Map<Map<String, String>, Long> acknowledged = tally.countsAt(now);
-            assertThat(counts.get(2))
-                    .as("the release, against the acknowledgements")
-                    .isEqualTo(keys(Map.of("region", "US")).stream()
-                            .map(key -> acknowledged.getOrDefault(key, 0L))
-                            .toList());
+            assertReleases(cluster, tally, now);
             settle(cluster, now.plus(ofMinutes(1)));
             return new Outcome(resent, fresh, counts);
         }
+    }
+
+    static void assertReleases(LocalCluster cluster, Tally tally, Instant minute) {
+        Map<Map<String, String>, Long> acknowledged = tally.countsAt(minute);
+        assertThat(countsAt(cluster, minute, Map.of("region", "US")))
+                .as("the release, against the acknowledgements")
+                .isEqualTo(keys(Map.of("region", "US")).stream()
+                        .map(key -> acknowledged.getOrDefault(key, 0L))
+                        .toList());
     }
 
     static String send(LocalCluster cluster, Tally tally, List<Batch> batches) {

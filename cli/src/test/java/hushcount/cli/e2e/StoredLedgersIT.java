@@ -1,5 +1,17 @@
 package hushcount.cli.e2e;
 
+import hushcount.server.identity.Role;
+import hushcount.server.admin.AdminRequest;
+import hushcount.fixtures.Eventually;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.e2e.faults.DiskSearch;
+import hushcount.cli.e2e.StoredLedger.Batch;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofDays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
@@ -37,12 +49,60 @@ class StoredLedgersIT {
         }
     }
 
+    /** Each kill comes just as the clock has set a step off: the change of judge at midnight, and the erasure five minutes later. */
+    @Lengthy
+    @Test
+    void theConversionSurvivesAKillAtEachStep() throws IOException {
+        Path zip = StoredLedger.FOLDER.resolve("open-day.zip");
+        StoredLedger stored = read(zip);
+        Instant midnight = stored.clock().truncatedTo(ChronoUnit.DAYS).plus(ofDays(1));
+        Instant lastMinute = midnight.minus(ofMinutes(1));
+        List<Batch> evening = List.of(new Batch(100, 500, 500, lastMinute));
+        List<Batch> morning = List.of(new Batch(101, 500, 500, midnight));
+        Tally tally = new Tally();
+        try (LocalCluster cluster = StoredCluster.unpack(zip, work.resolve("cluster")).start()) {
+            cluster.api(Role.OPERATOR).admin(new AdminRequest.DeclareMoved());
+            StoredLedger.send(cluster, tally, stored.sent());
+            killAt(cluster, lastMinute);
+            String ofEvening = StoredLedger.send(cluster, tally, evening);
+
+            killAt(cluster, midnight);
+            String ofMorning = StoredLedger.send(cluster, tally, morning);
+            killAt(cluster, midnight.plus(ofMinutes(1)));
+            assertResendIsKnown(cluster, tally, evening, ofEvening);
+            assertThat(DiskSearch.findsListeners(cluster.nodes(), evening.getFirst().plays())).isTrue();
+
+            killAt(cluster, midnight.plus(ofMinutes(5)));
+            assertResendIsKnown(cluster, tally, morning, ofMorning);
+            assertThat(StoredLedger.send(cluster, new Tally(), evening)).matches(ofEvening.replaceAll("[ou]", "l").replace('a', '.'));
+            Eventually.await("erasure", () -> !DiskSearch.findsListeners(cluster.nodes(), evening.getFirst().plays()));
+            StoredLedger.assertReleases(cluster, tally, lastMinute);
+            StoredLedger.assertReleases(cluster, tally, midnight.plus(ofMinutes(4)));
+        }
+    }
+
+    private static void killAt(LocalCluster cluster, Instant time) {
+        cluster.setClock(time);
+        cluster.nodes().getFirst().kill();
+        cluster.nodes().getFirst().start();
+        cluster.awaitReady();
+        cluster.awaitPublished(time.minus(ofMinutes(1)));
+    }
+
+    /** Those that were capped may count now, under the next day's caps. */
+    private static void assertResendIsKnown(LocalCluster cluster, Tally tally, List<Batch> batches, String first) {
+        assertThat(StoredLedger.send(cluster, tally, batches)).contains("u").matches(first.replace('o', 'u').replace('a', '.'));
+    }
+
+    private static StoredLedger read(Path zip) throws IOException {
+        try (FileSystem files = FileSystems.newFileSystem(zip)) {
+            return Json.read(Files.readAllBytes(files.getPath(StoredLedger.RECORD)), StoredLedger.class);
+        }
+    }
+
     private void assertGoesOnAsBefore(String name) throws IOException {
         Path zip = StoredLedger.FOLDER.resolve(name + ".zip");
-        StoredLedger stored;
-        try (FileSystem files = FileSystems.newFileSystem(zip)) {
-            stored = Json.read(Files.readAllBytes(files.getPath(StoredLedger.RECORD)), StoredLedger.class);
-        }
+        StoredLedger stored = read(zip);
         assertThat(stored.outcome().resent()).contains("u", "a");
         assertThat(stored.outcome().fresh()).contains("o", "a");
 

@@ -21,10 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads every file of some nodes or folders. */
-final class DiskSearch {
+public final class DiskSearch {
     private DiskSearch() {}
 
-    static boolean findsListeners(List<LocalNode> nodes, List<Play> plays) {
+    public static boolean findsListeners(List<LocalNode> nodes, List<Play> plays) {
         List<Path> folders = nodes.stream().map(node -> node.directory().root()).toList();
         return findsListeners(folders, nodes.getFirst(), plays);
     }
