@@ -107,7 +107,10 @@ final class JudgingOnce implements AutoCloseable {
         List<UpgradingMachine> machines =
                 copies.stream().map(copy -> copy.machine).toList();
         machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
-        int day = machines.stream().mapToInt(EffectsMachine::firstKeptDay).min().orElse(firstDayWithoutCopies);
+        int day = machines.stream()
+                .mapToInt(EffectsMachine::firstDayToSpare)
+                .min()
+                .orElse(firstDayWithoutCopies);
         if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
             raft.destroyKeysBefore(day);
             DayKeys.destroyBefore(LedgerReplicas.scratchIn(directory), day);
