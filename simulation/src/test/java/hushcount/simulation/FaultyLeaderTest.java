@@ -17,7 +17,7 @@ class FaultyLeaderTest {
         var scenario = new Scenario(
                 1, nodes, 3, true, noon, "", 4L << 30, 1 << 14, 2, 80, Duration.ofSeconds(8), List.of(), bug, null);
 
-        Outcome outcome = Simulation.run(scenario, true, _ -> {});
+        Outcome outcome = Simulation.run(scenario, _ -> {});
 
         assertThat(outcome.violations()).isEmpty();
         assertThat(outcome.checkedValues()).isPositive();
