@@ -1,27 +1,27 @@
 package hushcount.cli.e2e;
 
-import hushcount.server.identity.Role;
-import hushcount.server.admin.AdminRequest;
-import hushcount.fixtures.Eventually;
-import hushcount.cli.local.LocalCluster;
-import hushcount.cli.e2e.faults.DiskSearch;
-import hushcount.cli.e2e.StoredLedger.Batch;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.e2e.StoredLedger.Batch;
+import hushcount.cli.e2e.faults.DiskSearch;
+import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,7 +60,8 @@ class StoredLedgersIT {
         List<Batch> evening = List.of(new Batch(100, 500, 500, lastMinute));
         List<Batch> morning = List.of(new Batch(101, 500, 500, midnight));
         Tally tally = new Tally();
-        try (LocalCluster cluster = StoredCluster.unpack(zip, work.resolve("cluster")).start()) {
+        try (LocalCluster cluster =
+                StoredCluster.unpack(zip, work.resolve("cluster")).start()) {
             cluster.api(Role.OPERATOR).admin(new AdminRequest.DeclareMoved());
             StoredLedger.send(cluster, tally, stored.sent());
             killAt(cluster, lastMinute);
@@ -70,12 +71,18 @@ class StoredLedgersIT {
             String ofMorning = StoredLedger.send(cluster, tally, morning);
             killAt(cluster, midnight.plus(ofMinutes(1)));
             assertResendIsKnown(cluster, tally, evening, ofEvening);
-            assertThat(DiskSearch.findsListeners(cluster.nodes(), evening.getFirst().plays())).isTrue();
+            assertThat(DiskSearch.findsListeners(
+                            cluster.nodes(), evening.getFirst().plays()))
+                    .isTrue();
 
             killAt(cluster, midnight.plus(ofMinutes(5)));
             assertResendIsKnown(cluster, tally, morning, ofMorning);
-            assertThat(StoredLedger.send(cluster, new Tally(), evening)).matches(ofEvening.replaceAll("[ou]", "l").replace('a', '.'));
-            Eventually.await("erasure", () -> !DiskSearch.findsListeners(cluster.nodes(), evening.getFirst().plays()));
+            assertThat(StoredLedger.send(cluster, new Tally(), evening))
+                    .matches(ofEvening.replaceAll("[ou]", "l").replace('a', '.'));
+            Eventually.await(
+                    "erasure",
+                    () -> !DiskSearch.findsListeners(
+                            cluster.nodes(), evening.getFirst().plays()));
             StoredLedger.assertReleases(cluster, tally, lastMinute);
             StoredLedger.assertReleases(cluster, tally, midnight.plus(ofMinutes(4)));
         }
@@ -91,7 +98,9 @@ class StoredLedgersIT {
 
     /** Those that were capped may count now, under the next day's caps. */
     private static void assertResendIsKnown(LocalCluster cluster, Tally tally, List<Batch> batches, String first) {
-        assertThat(StoredLedger.send(cluster, tally, batches)).contains("u").matches(first.replace('o', 'u').replace('a', '.'));
+        assertThat(StoredLedger.send(cluster, tally, batches))
+                .contains("u")
+                .matches(first.replace('o', 'u').replace('a', '.'));
     }
 
     private static StoredLedger read(Path zip) throws IOException {
