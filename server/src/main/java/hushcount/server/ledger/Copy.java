@@ -160,7 +160,7 @@ final class Copy implements FeedServer.Source {
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
-                ready,
+                ready && replica.hasCheckedFiles(),
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),

@@ -307,6 +307,11 @@ sealed class EffectsMachine implements ReplicatedMachine, ErasableEntries, AutoC
     }
 
     @Override
+    public boolean isStateFile(Path file) {
+        return ShardFiles.isStoredFile(file);
+    }
+
+    @Override
     public Remainder snapshot(Path snapshot) throws IOException {
         lock.lock();
         try {

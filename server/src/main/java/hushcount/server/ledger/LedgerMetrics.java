@@ -29,6 +29,12 @@ final class LedgerMetrics {
         sum(
                 registry,
                 copies,
+                "led_listener_bytes",
+                "Memory that all listeners of the shards that this node leads would take",
+                copy -> copy.replica.isLeader() ? copy.machine.neededBytes() : 0);
+        sum(
+                registry,
+                copies,
                 "outbox_bytes",
                 "Rows on disk that wait for the counters' checkpoints",
                 copy -> copy.outbox().bytes());

@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
  * seed/              a first state, not yet adopted
  * draft/, incoming/  a snapshot being written, or being copied
  * replacement/       a sealed snapshot that is taking the place of one with the same name
+ * fetched/           the state files of a copy that broke off
+ * stopped            the replica stopped in order, with files that it had checked
  * damaged/           what failed its checks, kept until the replica has caught up again
  * </pre>
  */
@@ -47,6 +49,7 @@ public final class ReplicaFiles {
     private final Path directory;
     private final IntactMark mark;
     private final LogFiles log;
+    private final StateFileCheck stateFileCheck;
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
     private volatile boolean snapshotChecked;
     private volatile boolean suspect;
@@ -56,6 +59,7 @@ public final class ReplicaFiles {
     public ReplicaFiles(Path directory, RaftGroupId id) {
         this.directory = directory;
         this.mark = new IntactMark(directory);
+        this.stateFileCheck = new StateFileCheck(directory.resolve("stopped"), this::snapshot);
         this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"), mark);
     }
 
@@ -74,6 +78,10 @@ public final class ReplicaFiles {
 
     public LogFiles log() {
         return log;
+    }
+
+    public StateFileCheck stateFileCheck() {
+        return stateFileCheck;
     }
 
     public SnapshotLabel snapshotLabel() {
@@ -109,14 +117,24 @@ public final class ReplicaFiles {
 
     /** Reads the snapshot through, unless that has been done since it was found, written or copied. */
     public void checkSnapshot() throws IOException {
-        useSnapshot(_ -> {});
+        useSnapshot(snapshot -> {
+            if (!snapshotChecked) {
+                Manifest.verify(snapshot);
+                snapshotChecked = true;
+            }
+        });
     }
 
     public void restore(ReplicatedMachine machine) throws IOException {
         if (snapshot().isEmpty()) {
             machine.reset();
+            stateFileCheck.noteSound();
         }
-        useSnapshot(snapshot -> PackedEntries.restore(snapshot, machine));
+        useSnapshot(snapshot -> {
+            stateFileCheck.beforeRestore(snapshot, machine, mark.state() == IntactMark.State.INTACT, snapshotChecked);
+            PackedEntries.restore(snapshot, machine);
+        });
+        stateFileCheck.noteRestored(machine);
     }
 
     /** Something could not be read, so the next recovery checks everything. */
@@ -149,6 +167,10 @@ public final class ReplicaFiles {
 
     public Path incoming() {
         return directory.resolve("incoming");
+    }
+
+    Path fetched() {
+        return directory.resolve("fetched");
     }
 
     public IntactMark.State markState() {
@@ -271,7 +293,11 @@ public final class ReplicaFiles {
         label = adopted;
         snapshotChecked = true;
         snapshotDamage = null;
+        if (sealed.equals(incoming())) {
+            stateFileCheck.noteCopied();
+        }
         deleteOtherSnapshots();
+        Directories.deleteTree(fetched());
     }
 
     /** The new snapshot is later in Raft's order, but may have a lower index. */
@@ -288,10 +314,6 @@ public final class ReplicaFiles {
             return;
         }
         try {
-            if (!snapshotChecked) {
-                Manifest.verify(snapshot);
-                snapshotChecked = true;
-            }
             use.accept(snapshot);
         } catch (UnreadableFileException e) {
             // It may have passed by the next recovery, which therefore reads for itself.
