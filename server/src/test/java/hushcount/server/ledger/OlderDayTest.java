@@ -139,7 +139,7 @@ class OlderDayTest {
             assertThat(ledgers.send(1, OLD).verdict(0)).isEqualTo(Verdict.DUPLICATE);
 
             ledgers.on("b").shareMemory(() -> 0, () -> true);
-            until(() -> is(ledgers, "b", copy -> copy.ready() && copy.leadBytes() > 0));
+            until(() -> is(ledgers, "b", copy -> copy.ready() && copy.size().memoryBytes() > 0));
         }
     }
 
@@ -152,7 +152,7 @@ class OlderDayTest {
             ledgers.stop("a");
 
             until(() ->
-                    Stream.of("b", "c").anyMatch(id -> is(ledgers, id, copy -> copy.leader() && copy.leadBytes() > 0)));
+                    Stream.of("b", "c").anyMatch(id -> is(ledgers, id, copy -> copy.leader() && copy.size().memoryBytes() > 0)));
         }
     }
 
