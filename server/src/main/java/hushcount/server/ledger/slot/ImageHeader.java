@@ -12,10 +12,8 @@ import java.nio.ByteBuffer;
 record ImageHeader(
         int keys,
         HashRange range,
-        long ids,
-        long idCapacity,
         boolean onlyIds,
-        int filterLines,
+        IdFilter filter,
         long listBytes,
         int listeners,
         int listenerRoom,
@@ -26,14 +24,12 @@ record ImageHeader(
         int expectedPlays) {
     private static final int VERSION = 1;
 
-    static ImageHeader of(Region region, HashRange range, long ids, long idCapacity, boolean onlyIds) {
+    static ImageHeader of(Region region, HashRange range, boolean onlyIds) {
         return new ImageHeader(
                 region.keys,
                 range,
-                ids,
-                idCapacity,
                 onlyIds,
-                region.filterLines,
+                region.filter,
                 region.listBytes,
                 region.listeners,
                 region.listenerRoom,
@@ -50,10 +46,11 @@ record ImageHeader(
                 .putInt(keys)
                 .putLong(range.first())
                 .putLong(range.last())
-                .putLong(ids)
-                .putLong(idCapacity)
                 .putInt(onlyIds ? 1 : 0)
-                .putInt(filterLines)
+                .putLong(filter.capacity)
+                .putInt(filter.lines)
+                .putInt(filter.layers)
+                .putLong(filter.room)
                 .putLong(listBytes)
                 .putInt(listeners)
                 .putInt(listenerRoom)
@@ -79,10 +76,8 @@ record ImageHeader(
         return new ImageHeader(
                 keys,
                 new HashRange(in.getLong(), in.getLong()),
-                in.getLong(),
-                in.getLong(),
                 in.getInt() != 0,
-                in.getInt(),
+                new IdFilter(in.getLong(), in.getInt(), in.getInt(), in.getLong()),
                 in.getLong(),
                 in.getInt(),
                 in.getInt(),
@@ -95,7 +90,7 @@ record ImageHeader(
 
     /** The region whose image the pages hold. */
     Region regionIn(HugePages pages, long imageBytes) throws IOException {
-        Region region = new Region(pages, keys, filterLines);
+        Region region = new Region(pages, keys, filter);
         region.listBytes = listBytes;
         region.listeners = listeners;
         region.listenerRoom = listenerRoom;
