@@ -151,8 +151,9 @@ class OlderDayTest {
 
             ledgers.stop("a");
 
-            until(() ->
-                    Stream.of("b", "c").anyMatch(id -> is(ledgers, id, copy -> copy.leader() && copy.size().memoryBytes() > 0)));
+            until(() -> Stream.of("b", "c")
+                    .anyMatch(id ->
+                            is(ledgers, id, copy -> copy.leader() && copy.size().memoryBytes() > 0)));
         }
     }
 
