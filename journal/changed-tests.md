@@ -378,7 +378,7 @@ Tables and the dashboard now show one figure for each row, so `TerminalRowsTest`
 
 ## With [version 4 of the estimator](span-estimator.md)
 
-That estimator was taken out again, and these tests are as they were before it. The author of the change wrote this, and [a second reader](#a-second-reading-for-400) checked it.
+The author of the change wrote this, and [a second reader](#a-second-reading-for-400) checked it.
 
 | Test | Change |
 |---|---|

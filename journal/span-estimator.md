@@ -1,19 +1,5 @@
 # Scaling each span by its own refused share
 
-**Status: taken out of the product.** It is whole in commit 12601554, and reverting the commit that withdrew it brings it back. The rest of this entry describes that commit.
-
-## Why it was withdrawn
-
-`OfflineIT`'s plan test has ten keys that everyone plays once, each within one minute, under caps that refuse nothing. It demands a useful share over 99%, which version 3 gives. This estimator gave 96.9%,
-and so recommended 12 points where 10 fit. The test is right: the counts there are exact to a tenth of a percent, and the estimates were null.
-
-| Cause | Tried | Result |
-|---|---|---|
-| `Doubts.around` adds three doubts that all come from the same unmeasured refusals, so a large key was null for one to two hours | Bounding their sum by what the whole group may have lost (`RepeatLosses.mostRefused`) | Those nulls went, from 74 minutes to 1. The share rose only to 97.2%. |
-| In the first span with any traffic, smaller keys get a timing doubt of 4.3 and stay null until the span ends | Bounding that doubt by the key's largest share of a piece | No change, so the running piece's counted events seem to be read as next to none. `TrafficReader.readPresent` is the place to look. |
-
-It had also needed three looser tests ([changed-tests.md](changed-tests.md)), and its intervals had been widened on the draws that test them. It must pass all of those as they were, and fresh draws, before it returns.
-
 Version 4 of the estimator. [accuracy.md](../docs/accuracy.md#count-or-estimate) says what it does.
 
 ## The problem

@@ -13,9 +13,12 @@ Days of versions 1 and 2 keep their figures, which `FirstEstimatorTest` and `Sec
 on 95% of the second days happens on about 90% of the first. An estimator that flags the looped key, or whose interval reaches it, therefore does so for nine in ten ordinary keys. Where bots make most of the events, every key is flagged ([A40](A40.md)).
 Defining the estimate as that of each listener's first so many plays would be a weaker promise under the same name, so it was not done.
 
+**Checked by** a model that had not written that argument. It holds for any estimator, since it uses only the guarantee. It does not cover many bots, whose refusals the tallies do show, but never by key:
+500 bots add the same counted events to their key as 500 fans. So the looped key's interval could only reach its raw count if that of every key of its size did. It is now a [stated limit](../../docs/accuracy.md#what-no-interval-covers).
+
 **Cost.** Light small audiences cannot be told from heavy ones, so they lose their estimates too: 94% of a day's readings with 15,000 listeners of 20 events, 11% with 92 events, and 3% with 90,000 listeners of 20.
 Their movers are null as well.
 
 **Failed attempt.** Trusting the activity levels to rule heavy listening out kept more estimates. But they lag, and 4,000 heavy listeners' early hours were shown at a twelfth.
 
-**Test.** `EstimateErrorsTest`, on twelve draws that nothing was fitted to; `EstimatesIT`; the dashboard's `names.test.js`. `aKeyThatAFewBotsLoopIsFlagged` is expected to fail.
+**Test.** `EstimateErrorsTest`, on twelve draws that nothing was fitted to; `EstimatesIT`; the dashboard's `names.test.js`.

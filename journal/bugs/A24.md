@@ -16,11 +16,14 @@ missed their intervals on each of five kinds of day, where 1,500 to 2,400 had. V
 A region's lower ends allow for as much, up to what it has lost beyond everyone. With 1% to 2.5% bots under fixed caps, no reading missed on twelve draws, where 72% to 90% had. Rollups take the same code, and have no test of their own.
 The intervals of fixed caps are wider by up to 0.2 of the count where most is refused, and by 0.02 on an ordinary day.
 
-**Left.** The values themselves are still too high, within their intervals.
+**The values.** They stayed too high, on the argument that the tallies cannot tell bots from everyone's repeats. A model that had not written it found that it covers only loops that stay within the first tier, of about 380 refusals.
+Beyond that, few listeners reach the tier, and the activity shows that they did not lack points. [Version 4](../span-estimator.md) leaves those refusals out of the values, and keeps them in the upper end.
+
+**Left, as a stated limit.** Shorter loops still raise the other keys' values, within their intervals: nothing published tells them from honest listeners who loop the charts. So do all loops under fixed caps and in rollups, which count no activity.
 
 **Failed attempts.** Granting the points all that pacing could have refused left 40% of the readings just outside, and changed nothing on generated days, whose repeats cost more points.
 Making keys null once a fifth of all events lies on keys that cannot be named, not a half, hid the values that were 1.5 times too high. But it hid 57% of the right ones on a day without bots, where each listener plays a favourite eight times.
 The tallies cannot tell the two days apart ([A44](A44.md)).
 
 **Test.** `EstimateErrorsTest.someBotsLeaveTheOtherKeysInTheirIntervals`, and `someBotsLeaveTheOtherKeysInTheirIntervalsWhereActivityDoesNotShowThem`, which fails without the second part.
-`someBotsLeaveTheOtherKeysEstimatesWithinAQuarter` is expected to fail.
+`someBotsLeaveTheOtherKeysEstimatesWithinAQuarter` fails under version 3.

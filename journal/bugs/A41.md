@@ -15,8 +15,6 @@ On twelve fresh draws with 92 events each, the first hour's key missed in 1% of 
 
 **Cost.** An evening key's interval on that day spans 37% of its count, where it was 30%. Steady keys' are unchanged.
 
-**Left.** While a key's hour lies across the halfway minute, its halves look like a steady key's. Where over nine in ten events are refused, that puts a fifth of the readings that are shown above the interval.
+**The rest.** New days use [version 4 of the estimator](../span-estimator.md), which scales each 32-minute span by its own refused share, and allows for a share that changes within a span. Days that version 3 published keep their figures.
 
-**Failed attempts.** Taking the earlier half's ratio for the edge made every evening key of a heavy day null. Letting the upper end keep the group's ratio changed nothing for what is left.
-
-**Tests.** `EstimateErrorsTest.aKeyOfOneHourStaysInItsInterval`, six of whose eight cases fail without the fix. `aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused` is expected to fail.
+**Test.** `EstimateErrorsTest.aKeyOfOneHourStaysInItsIntervalWhereNearlyAllIsRefused` and `whereTheCapsFitALargeKeyOfOneHourEndsWithinATenth`, which fails under version 3.

@@ -1,4 +1,4 @@
-# A63: on a day that began late, timed keys miss their intervals (open)
+# A63: on a day that began late, timed keys miss their intervals
 
 **Found by** a model that tested the fixes of [A41](A41.md) and [A42](A42.md), and had not written them. It showed before those too.
 
@@ -8,4 +8,6 @@
 
 No fix has been tried. The halves should count from the day's first minute, which the counters would have to be told.
 
-**Test.** `EstimateErrorsTest.anEveningKeyStaysInItsIntervalOnADayThatBeganLate` is expected to fail.
+**Fix.** New days use [version 4 of the estimator](../span-estimator.md), which has no halves, so it does not matter when a day began. Days that version 3 published keep their figures.
+
+**Test.** `EstimateErrorsTest.timedKeysStayInTheirIntervalsOnADayThatBeganLate`, which fails under version 3.

@@ -6,7 +6,6 @@
 
 **Cause.** The tallies are read at about every eighth of the day so far. Events between two of those minutes are taken for one burst, in which all keys have the same ratio.
 
-**Not fixed.** Widening every burst was tried for [A63](A63.md), and made right estimates null where a day's events come in one minute.
-Telling the two apart needs the tallies at many more minutes for each region, and reads over many regions are slow already ([R55](R55.md)). That was not tried.
+**Fix.** New days use [version 4 of the estimator](../span-estimator.md), which reads the tallies at every anchor. Listening that lies within one span is a stated limit. Days that version 3 published keep their figures.
 
-**Test.** `EstimateErrorsTest.soTheyDoWhereAllPlayedWithinTwoHours` is expected to fail.
+**Test.** `EstimateErrorsTest.soTheyDoWhereAllPlayedWithinTwoHours`, which fails under version 3.

@@ -7,7 +7,6 @@ The node lived, and gave every event its verdict in time.
 
 **Cause.** From eight minutes on, a look-up derived the noise of their whole span. Tallies are now read at more minutes than that, spread over the day.
 
-**Fix.** Minutes that lie far apart are derived one by one, however many they are. Both ways give the same bits, and the choice depends on no count.
-The script then took 115 s, on a busy machine.
+**Fix.** A look-up derives the noise of just the minutes that it asks for, in one walk through the tree. That gives the same bits, and its work depends on no count.
 
 **Test.** `LargeReadIT.soIsOneWhoseKeysEachNeedTalliesOfTheirOwn`, whose request timed out without the fix.

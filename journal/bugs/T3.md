@@ -10,3 +10,5 @@
 
 **Failed attempts.** The three worst swings are 1.04, 1.07 and 1.09 times the count's. Trusting the present value a third as much gave 1.05, 1.05 and 1.12. Holding a region's pace closer to everyone's, with a spread of 0.2 or 0.1 for 0.4,
 brought the first two to 0.98 or 0.86, but left the third at 1.09. These simulated regions all have everyone's pace, so that would cost real ones.
+
+Under [version 4](../span-estimator.md), the worst of the three swings is 1.10 times the count's and the other two are below it. `RegionByRegionTest.itErrsByNoMoreThanTwoFifths` passes under it.

@@ -116,16 +116,14 @@ public final class Admission {
             countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
         }
         if (tallyRules.length > 0) {
-            tally(0, tierOfCounted(0, capStates[0], fingerprint, listenerHash), sink);
+            tallyCounted(0, fingerprint, listenerHash, sink);
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
-            boolean counted = (countedKeys >>> rollup & 1) != 0;
-            tally(
-                    rollup,
-                    counted
-                            ? tierOfCounted(rollup, capStates[rollup], fingerprint, listenerHash)
-                            : tierOfCapped(rollup, fingerprint),
-                    sink);
+            if ((countedKeys >>> rollup & 1) != 0) {
+                tallyCounted(rollup, fingerprint, listenerHash, sink);
+            } else {
+                tally(rollup, tierOfCapped(rollup, fingerprint), sink);
+            }
         }
         return countedKeys;
     }
@@ -187,6 +185,17 @@ public final class Admission {
 
     private boolean samplesDelay(long uncharged, long charged, long listenerHash) {
         return measuresDelays && DelaySample.takes(CapRule.spent(uncharged), CapRule.spent(charged), listenerHash);
+    }
+
+    /** For an event that has been charged. */
+    private void tallyCounted(int index, long fingerprint, long listenerHash, Sink sink) {
+        int tier = tierOfCounted(index, capStates[index], fingerprint, listenerHash);
+        tally(index, tier, sink);
+        if (tier != TallyRule.NO_TIER
+                && rules[index].isFilled(keyStates)
+                && tallyRules[index].samplesFilling(CapRule.spent(capStates[index]))) {
+            tally(index, TallyRule.FILLING_TIER, sink);
+        }
     }
 
     private int tierOfCounted(int index, long state, long fingerprint, long listenerHash) {

@@ -126,6 +126,11 @@ public final class CapRule {
         return (listener & ~HOURS_MASK) | (long) Pacing.ask(pacing(listener), cost, minute) << LATEST_SHIFT;
     }
 
+    /** Whether the listener has played the rule's first key as often as the cap on one key allows. */
+    boolean isFilled(int[] keyStates) {
+        return plays(keyStates[firstKey]) >= perKey;
+    }
+
     /** How many levels of {@link Activity} the listener has reached; none under fixed caps. */
     int activityLevels(long listener) {
         return paced ? Activity.levelsOf(Pacing.demand(pacing(listener))) : 0;

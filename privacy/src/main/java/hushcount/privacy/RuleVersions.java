@@ -46,6 +46,16 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 3;
     }
 
+    /** Under the first three estimators, no tally shows how common it is to repeat a key up to its cap. */
+    boolean talliesFilling() {
+        return estimator >= 4;
+    }
+
+    /** The first three estimators scale a key by the halves of the day so far, and not by each span of 32 minutes. */
+    public boolean scalesBySpan() {
+        return estimator >= 4;
+    }
+
     /** The first three estimators keep no {@link Delays}, so their days' periods have no mark for them. */
     public boolean measuresDelays() {
         return estimator >= 4;

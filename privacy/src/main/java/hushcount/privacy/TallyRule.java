@@ -13,13 +13,19 @@ import java.util.stream.LongStream;
  * which gives an unbiased total for a listener of any activity, while the sum of the tiers' squared capacities stays
  * within that of {@link Tallies#NORM}.
  *
+ * <p>{@link #FILLING_TIER} stands apart: its events are in tier 0 too.
+ *
  * <p>Version 1 of the estimator has one tier of capped events, and its two tiers share a stride and one capacity.
  */
 public final class TallyRule {
     static final int NO_TIER = -1;
     public static final int COUNTED_TIER = 0;
 
+    /** From version 4 of the estimator on, it samples the counted events that fill their listener's cap on their key. */
+    public static final int FILLING_TIER = 5;
+
     private static final int MOST_COUNTED = 12;
+    private static final int MOST_FILLING = 5;
     private static final List<Integer> CAPPED_CAPACITIES = List.of(24, 12, 8, 8);
     private static final List<Integer> CAPPED_SPARSENESS = List.of(1, 8, 64, 512);
 
@@ -30,6 +36,7 @@ public final class TallyRule {
     private static final long PHASE_MASK = (1L << 48) - 1;
 
     private final boolean tiered;
+    private final boolean talliesFilling;
     private final long[] strides;
     /** By tier: the most that one listener adds; in version 1, what one adds who spends all points and goes on. */
     private final double[] capacities;
@@ -43,6 +50,7 @@ public final class TallyRule {
 
     public TallyRule(Parameters parameters, int keyIndex) {
         tiered = parameters.versions().talliesHaveTiers();
+        talliesFilling = parameters.versions().talliesFilling();
         int points = parameters.capsOf(keyIndex).points();
         long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
         if (tiered) {
@@ -68,10 +76,12 @@ public final class TallyRule {
         markReciprocal = Long.divideUnsigned(-1, markUnits);
     }
 
+    /** With the tier of filling events, if there is one. */
     public static int tiers(RuleVersions versions) {
-        return 1 + (versions.talliesHaveTiers() ? CAPPED_CAPACITIES.size() : 1);
+        return 1 + (versions.talliesHaveTiers() ? CAPPED_CAPACITIES.size() : 1) + (versions.talliesFilling() ? 1 : 0);
     }
 
+    /** The counted tier and the capped ones, which together stand for all events. */
     public int tiers() {
         return strides.length;
     }
@@ -102,6 +112,14 @@ public final class TallyRule {
         return sampled ? COUNTED_TIER : NO_TIER;
     }
 
+    /**
+     * Whether a counted event that was sampled may add to {@link #FILLING_TIER}. Only a listener's first five marks may, so the tier
+     * misses the later keys of those who play much. Sparser marks would reach all, but hide it in the noise of most audiences.
+     */
+    boolean samplesFilling(long spentUnits) {
+        return talliesFilling && spentUnits <= MOST_FILLING * markUnits;
+    }
+
     /** The remainder by the marks' distance, without the division that would take as long as all the caps. */
     private long sinceMark(long units) {
         long beyond = units - Math.unsignedMultiplyHigh(units, markReciprocal) * markUnits - markUnits;
@@ -109,7 +127,7 @@ public final class TallyRule {
     }
 
     boolean usesUpCapacity(int tier) {
-        return !tiered || tier != COUNTED_TIER;
+        return !tiered || (tier != COUNTED_TIER && tier != FILLING_TIER);
     }
 
     /** How many events each sampled one stands for. */
@@ -125,6 +143,7 @@ public final class TallyRule {
     static int mostSampled(RuleVersions versions) {
         return versions.talliesHaveTiers()
                 ? MOST_COUNTED
+                        + (versions.talliesFilling() ? MOST_FILLING : 0)
                         + CAPPED_CAPACITIES.stream().mapToInt(each -> each).sum()
                 : Tallies.NORM;
     }

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TallyRuleTest {
@@ -54,11 +55,39 @@ class TallyRuleTest {
         }
     }
 
+    /** With a cap of 1 on each key, every counted event fills it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 11, 12, 13, 120, 121, 5000})
+    void norDoesOneWhoseEveryEventFillsAKey(int points) {
+        Admission admission = new Admission(Calibration.of(Parameters.DEFAULT.withCaps(new Caps(points, 1, 0))));
+        for (int listener = 0; listener < 300; listener++) {
+            long[] tallies = tallies(admission, points + 200, 0, () -> 0);
+            assertThat(tallies[TallyRule.FILLING_TIER]).isLessThanOrEqualTo(5);
+            assertThat(Arrays.stream(tallies).map(each -> each * each).sum()).isBetween(848L, 1024L);
+            assertThat(Arrays.stream(tallies).sum()).isLessThanOrEqualTo(TallyRule.mostSampled(RuleVersions.NEWEST));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3, 0", "4, 4, 1", "4, 30, 1", "3, 30, 0"})
+    void theFillingTierCountsEachKeyThatIsPlayedUpToItsCapOnce(int version, int plays, int filled) {
+        Parameters parameters =
+                Parameters.DEFAULT.withCaps(new Caps(120, 4, 0)).withVersions(new RuleVersions(3, version));
+        Admission admission = new Admission(Calibration.of(parameters));
+        int listeners = 100_000;
+        long sampled = 0;
+        for (int listener = 0; listener < listeners; listener++) {
+            sampled += tallies(admission, plays, 1, random::nextLong)[TallyRule.FILLING_TIER];
+        }
+        long stride = new TallyRule(parameters, 0).stride(TallyRule.COUNTED_TIER);
+        assertThat((double) sampled * stride / listeners).isCloseTo(filled, withinPercentage(6));
+    }
+
     @Test
     void theFirstVersionTalliesThirtyTwoEventsInAll() {
         Admission admission =
                 new Admission(Calibration.of(Parameters.DEFAULT.withCaps(new Caps(20, 4, 0)), RuleVersions.FIRST));
-        assertThat(tallies(admission, 500, 0, () -> 0)).containsExactly(20, 12, 0, 0, 0);
+        assertThat(tallies(admission, 500, 0, () -> 0)).containsExactly(20, 12, 0, 0, 0, 0);
     }
 
     @ParameterizedTest
@@ -71,7 +100,7 @@ class TallyRuleTest {
         long total = 0;
         for (int listener = 0; listener < listeners; listener++) {
             long[] tallies = tallies(admission, events, 0.2, random::nextLong);
-            total += IntStream.range(0, tallies.length)
+            total += IntStream.range(0, rule.tiers())
                     .mapToLong(tier -> tallies[tier] * rule.stride(tier))
                     .sum();
         }

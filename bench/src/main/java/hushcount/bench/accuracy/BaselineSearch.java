@@ -6,7 +6,7 @@ import hushcount.bench.Figures;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.UsefulShare;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.older.HalvesEstimator;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -134,7 +134,7 @@ final class BaselineSearch {
     /** Goes backwards, so that each anchor is read before it is replaced. */
     private static void estimate(long[] reported, int first, long[] groupRaw, long[] groupCounted) {
         for (int minute = MINUTES - 1; minute >= first; minute--) {
-            int from = Estimator.anchor(minute) < first ? minute : Estimator.anchor(minute);
+            int from = HalvesEstimator.anchor(minute) < first ? minute : HalvesEstimator.anchor(minute);
             reported[minute] = Math.round((double) reported[from] * groupRaw[minute] / Math.max(1, groupCounted[from]));
         }
     }

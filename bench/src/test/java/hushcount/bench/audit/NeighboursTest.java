@@ -10,6 +10,7 @@ import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.TallyRule;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.settings.SettingsToml;
 import hushcount.wire.EventBatch;
@@ -58,6 +59,21 @@ class NeighboursTest {
         long[] overEveryone = Arrays.copyOfRange(moved, TRACKS, TRACKS + tiers);
         assertThat(Arrays.copyOfRange(moved, TRACKS + tiers, moved.length)).isEqualTo(overEveryone);
         assertThat(Arrays.stream(overEveryone).map(each -> each * each).sum()).isBetween(24L * 24 + 12 * 12, 32L * 32);
+    }
+
+    /** Its fresh keys last until its points are spent, and it then goes on until it has filled every tier. */
+    @Test
+    void aBotWhoseEveryEventFillsAKeyStaysWithinTheTalliesNorm() throws IOException {
+        Parameters parameters = Parameters.DEFAULT.withCaps(new Caps(120, 1, 0));
+        SplittableRandom random = new SplittableRandom(1);
+        List<Play> plays = IntStream.range(0, 120_000)
+                .mapToObj(
+                        event -> new Play(event / 10_000, TARGET, random.nextLong(), List.of("t" + event % 200, "US")))
+                .toList();
+
+        long[] moved = movedByTarget(parameters, plays, Tallies.keys(parameters, 0, List.of("US")));
+
+        assertThat(moved).containsExactly(12, 24, 12, 8, 8, 5);
     }
 
     @Test
@@ -117,7 +133,9 @@ class NeighboursTest {
 
         assertThat(Arrays.stream(moved, 0, 4000).map(each -> each * each).sum()).isBetween(110L, 120L);
         assertThat(Arrays.stream(moved, 3000, 4000).sum()).isGreaterThan(40);
-        assertThat(Arrays.stream(moved, moved.length - 5, moved.length).sum()).isPositive();
+        assertThat(Arrays.stream(moved, moved.length - TallyRule.tiers(parameters.versions()), moved.length)
+                        .sum())
+                .isPositive();
         assertThat(Arrays.stream(moved, 4000, moved.length)
                         .map(each -> each * each)
                         .sum())

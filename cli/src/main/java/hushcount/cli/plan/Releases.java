@@ -11,7 +11,9 @@ import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,10 @@ public final class Releases {
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
     private Map<Long, Double> knownKeys = Map.of();
+    /** Of the key last published. They stay the same for half an hour. */
+    private Waypoints latestWaypoints = Waypoints.NONE;
+
+    private int[] latestMinutes = {};
     private int readableFrom;
     private boolean preferred;
 
@@ -102,6 +108,8 @@ public final class Releases {
 
     int publish(long key, long[] exact) {
         preferred = trial.prefers(key);
+        latestMinutes = new int[0];
+        latestWaypoints = Waypoints.NONE;
         int listed = publishAndList(key, exact);
         readableFrom = calibration.parameters().lookups() == Lookups.ANY ? 0 : listed;
         return listed;
@@ -167,7 +175,12 @@ public final class Releases {
     }
 
     private Waypoints waypoints(int minute) {
-        return Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]);
+        int[] minutes = Estimators.waypointMinutes(calibration.versions(), minute);
+        if (!Arrays.equals(minutes, latestMinutes)) {
+            latestMinutes = minutes;
+            latestWaypoints = Waypoints.of(minutes, at -> at < readableFrom ? null : counts[at]);
+        }
+        return latestWaypoints;
     }
 
     private Estimator estimatorFor(int groupOfKey) {
@@ -179,7 +192,7 @@ public final class Releases {
         Estimator estimator = estimators.get(new Group(group, preferred));
         if (estimator == null) {
             estimator = group == groups
-                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
+                    ? Estimators.ofEveryone(calibration, 0, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(new Group(group, preferred), estimator);
         }

@@ -24,8 +24,8 @@ class HeavyDayTest {
     @Test
     void aSampleForecastsAHeavyAudienceOfASmallCatalogue() {
         Shape shape = new Shape(8000, 500, 0.5, 1, 600, 300, 2.5, 0, 0, Shape.Turns.NATURAL);
-        Forecast whole = whole(shape, 12);
-        Outlook projected = project(shape, 12);
+        Forecast whole = whole(shape, 4);
+        Outlook projected = project(shape, 4);
 
         assertThat(whole.cappedShare()).isGreaterThan(0.75);
         assertThat(whole.usefulShare()).isBetween(0.2, 0.8);

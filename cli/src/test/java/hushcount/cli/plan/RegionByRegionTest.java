@@ -3,7 +3,6 @@ package hushcount.cli.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
@@ -21,7 +20,6 @@ class RegionByRegionTest {
 
     /** So few listeners leave much to chance, which multiplying makes far worse than on a heavy day. */
     @Test
-    @KnownBug(ids = "T3", shownBy = "the part of the useful share that is found")
     void itErrsByNoMoreThanTwoFifths() {
         assertThat(measuredOverWhole(6))
                 .as("the part of the useful share that is found")

@@ -1,11 +1,11 @@
 package hushcount.privacy.estimate;
 
 /** A quantity that is known only roughly. */
-record Belief(double mean, double variance) {
-    static final Belief UNKNOWN = new Belief(0, Double.POSITIVE_INFINITY);
+public record Belief(double mean, double variance) {
+    public static final Belief UNKNOWN = new Belief(0, Double.POSITIVE_INFINITY);
 
     /** The normal posterior, except that a measurement over {@code surprise} standard deviations away is followed. */
-    Belief given(Belief measured, double surprise) {
+    public Belief given(Belief measured, double surprise) {
         if (Double.isInfinite(measured.variance)) {
             return this;
         }
@@ -18,15 +18,15 @@ record Belief(double mean, double variance) {
         return new Belief(mean + weight * gap, weight * measured.variance);
     }
 
-    Belief within(double least, double most) {
+    public Belief within(double least, double most) {
         return new Belief(Math.clamp(mean, least, most), variance);
     }
 
-    double stddev() {
+    public double stddev() {
         return Math.sqrt(variance);
     }
 
-    static double square(double x) {
+    public static double square(double x) {
         return x * x;
     }
 }

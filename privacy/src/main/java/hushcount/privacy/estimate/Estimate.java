@@ -80,7 +80,7 @@ public record Estimate(
     }
 
     /** Noise is no reason, unless the value is lost in it and it may hide several times as many events as it seems to. */
-    static boolean mayBeFarOff(long value, double variance, double biasDown, UpperEnd upperEnd) {
+    public static boolean mayBeFarOff(long value, double variance, double biasDown, UpperEnd upperEnd) {
         double size = Math.max(1, Math.abs((double) value));
         return Math.abs(biasDown) > (1 - 1 / MOST_TIMES_TOO_HIGH) * size
                 || Math.abs(upperEnd.bias) > (MOST_TIMES_TOO_LOW - 1) * size

@@ -29,8 +29,8 @@ public final class HeavyListening {
     private final Calibration calibration;
     private final Estimator.Published levels;
 
-    /** @param levels the values of {@link #keys}, by position */
-    HeavyListening(Calibration calibration, Estimator.Published levels) {
+    /** Takes the values of {@link #keys}, by position. */
+    public HeavyListening(Calibration calibration, Estimator.Published levels) {
         this.calibration = calibration;
         this.levels = levels;
     }
@@ -52,7 +52,7 @@ public final class HeavyListening {
         return levels(parameters).stream().map(Activity.keys()::get).toList();
     }
 
-    boolean isCommon(int minute) {
+    public boolean isCommon(int minute) {
         if (!calibration.parameters().caps().selfSet()) {
             return false;
         }
@@ -61,13 +61,13 @@ public final class HeavyListening {
     }
 
     /** Whether the levels show that it is not common. In the smallest audiences they show neither. */
-    boolean isRuledOut(int minute) {
+    public boolean isRuledOut(int minute) {
         return calibration.parameters().caps().selfSet()
                 && Math.max(0, heavy(minute)) + Interval.Z_95 * stddevOfMean(minute) < LEAST_SHARE * mean(0, minute);
     }
 
     /** Everyone who has played so far; empty where that is not counted, or lost in the noise. From version 3 on. */
-    OptionalDouble listeners(int minute) {
+    public OptionalDouble listeners(int minute) {
         return calibration.parameters().caps().selfSet()
                         && (double) levels.tally(0, minute) > SURPRISE * calibration.stddev(Activity.KEY_INDEX, minute)
                 ? OptionalDouble.of((double) levels.tally(0, minute))
@@ -75,7 +75,7 @@ public final class HeavyListening {
     }
 
     /** The events refused for want of points, for each counted one. It errs low, since pacing refuses before points run out. */
-    double ratioForPoints(int minute) {
+    public double ratioForPoints(int minute) {
         double noise = calibration.stddev(Activity.KEY_INDEX, minute);
         Activity activity = new Activity(
                 IntStream.range(0, Activity.LEVELS)

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Adds up the published tiers of everyone's or of one group's tallies. A sparse tier's noise stands for very many events,
  * so each is believed only as far as the tier before it makes plausible. One per thread.
  */
-final class TallyReader {
+public final class TallyReader {
     /** The minute before the day's first. */
-    static final int MIDNIGHT = -1;
+    public static final int MIDNIGHT = -1;
 
     private static final int FIRST_CAPPED_TIER = COUNTED_TIER + 1;
 
@@ -51,7 +51,7 @@ final class TallyReader {
      * @param cappedChance the variance that sampling adds to {@code capped}
      * @param cappedOfFew the part of {@code capped} that comes from a few very heavy listeners, such as bots
      */
-    record Sample(
+    public record Sample(
             long counted,
             double capped,
             double cappedOfFew,
@@ -59,12 +59,12 @@ final class TallyReader {
             double cappedNoiseFactor,
             double cappedChance) {
         /** Capped events for each counted one. A denominator that may be mere noise gives no sure ratio. */
-        Belief ratio() {
+        public Belief ratio() {
             return quotient(capped, counted, noise, cappedNoiseFactor);
         }
 
         /** The share of all events that was counted. Unlike the ratio, it can be measured when none was. Its variance is that of a share near the given one. */
-        Belief keptShare(double kept) {
+        public Belief keptShare(double kept) {
             double surelyAll = events() - CAUTION * Math.sqrt(noise * (1 + cappedNoiseFactor));
             if (surelyAll <= 0) {
                 return Belief.UNKNOWN;
@@ -75,7 +75,7 @@ final class TallyReader {
         }
 
         /** The highest ratio that the noise leaves open. Infinite if the counted events may be mere noise. */
-        double highestRatio(double deviations) {
+        public double highestRatio(double deviations) {
             long surelyCounted = Math.round((double) counted - deviations * Math.sqrt(noise));
             return surelyCounted < 0
                     ? Double.POSITIVE_INFINITY
@@ -83,20 +83,20 @@ final class TallyReader {
         }
 
         /** The lowest ratio that the noise leaves open. */
-        double lowestRatio(double deviations) {
+        public double lowestRatio(double deviations) {
             return Math.max(0, mostCapped(-deviations))
                     / (Math.max(1.0, (double) counted) + deviations * Math.sqrt(noise));
         }
 
-        double mostCapped(double deviations) {
+        public double mostCapped(double deviations) {
             return Math.max(0, capped) + deviations * Math.sqrt(noise * cappedNoiseFactor);
         }
 
-        double shareOfFew() {
+        public double shareOfFew() {
             return cappedOfFew <= 0 ? 0 : cappedOfFew / Math.max(cappedOfFew, capped);
         }
 
-        double events() {
+        public double events() {
             return counted + capped;
         }
     }
@@ -108,8 +108,8 @@ final class TallyReader {
     private final @Nullable TallyReader ofAll;
     private final Map<Integer, Belief[]> tiersByMinute = new HashMap<>();
 
-    /** @param ofAll null if these are everyone's tallies */
-    TallyReader(
+    /** Reads a group's tallies beside everyone's, which are {@code ofAll}, or everyone's if that is null. */
+    public TallyReader(
             Calibration calibration,
             TallyRule rule,
             int tallyIndex,
@@ -122,7 +122,7 @@ final class TallyReader {
         this.ofAll = ofAll;
     }
 
-    static Belief quotient(double top, long bottom, double noise, double topNoiseFactor) {
+    public static Belief quotient(double top, long bottom, double noise, double topNoiseFactor) {
         if (bottom <= 0) {
             return Belief.UNKNOWN;
         }
@@ -130,21 +130,21 @@ final class TallyReader {
         return new Belief(quotient, noise * (topNoiseFactor + square(quotient)) / square((double) bottom));
     }
 
-    double scale() {
+    public double scale() {
         return calibration.scale(tallyIndex);
     }
 
-    long counted(int minute) {
+    public long counted(int minute) {
         return value(COUNTED_TIER, minute);
     }
 
     /** So many events of a {@link Sample}'s units. */
-    double events(double units) {
+    public double events(double units) {
         return units * (double) rule.stride(COUNTED_TIER);
     }
 
     /** The most capped events, for each counted one, that a few listeners can have lost. They may fill every tier. */
-    double mostRatioOfFew(int minute) {
+    public double mostRatioOfFew(int minute) {
         Belief[] tiers = tiersAt(minute);
         double everyone = listeners(tiers, COUNTED_TIER) * Tree.MINUTES / (minute + 1);
         double capped = IntStream.range(FIRST_CAPPED_TIER, tiers.length)
@@ -155,7 +155,7 @@ final class TallyReader {
     }
 
     /** The share of the events counted by one minute that were counted by an earlier one. */
-    Belief shareThrough(int earlier, int minute) {
+    public Belief shareThrough(int earlier, int minute) {
         double noise = square(calibration.stddev(tallyIndex, minute));
         double surelyAll = (double) counted(minute) - CAUTION * Math.sqrt(noise);
         if (surelyAll <= 0) {
@@ -166,11 +166,11 @@ final class TallyReader {
         return new Belief(share, variance / square(surelyAll));
     }
 
-    Sample through(int minute) {
+    public Sample through(int minute) {
         return sample(tiersAt(minute), minute);
     }
 
-    Sample between(int since, int minute) {
+    public Sample between(int since, int minute) {
         if (since == MIDNIGHT) {
             return through(minute);
         }
@@ -196,7 +196,7 @@ final class TallyReader {
      *
      * @param ratio the best guess at the capped events for each counted one
      */
-    double overflow(int minute, double ratio) {
+    public double overflow(int minute, double ratio) {
         int last = rule.tiers() - 1;
         if (last == FIRST_CAPPED_TIER) {
             return ratio * rule.capacity(COUNTED_TIER) / rule.capacity(last);
@@ -215,7 +215,7 @@ final class TallyReader {
      * Whether the first few tiers of capped events show more of them for each counted one than this. That can be sure while
      * the measured ratio is lost in the noise of the counted events or of the sparser tiers.
      */
-    boolean surelyExceeds(double ratio, int minute) {
+    public boolean surelyExceeds(double ratio, int minute) {
         double noise = square(calibration.stddev(tallyIndex, minute));
         double excess = 0;
         double variance = 0;
@@ -235,7 +235,7 @@ final class TallyReader {
      * The most capped events for each counted one that the first two tiers of them allow, with nothing expected of either.
      * Infinite if the counted events may be mere noise.
      */
-    double highestRatio(int minute) {
+    public double highestRatio(int minute) {
         double noise = square(calibration.stddev(tallyIndex, minute));
         double capped = 0;
         double variance = 0;
@@ -247,6 +247,25 @@ final class TallyReader {
         return surelyCounted < 0
                 ? Double.POSITIVE_INFINITY
                 : (Math.max(0, capped) + Interval.Z_95 * Math.sqrt(variance)) / Math.max(1, surelyCounted);
+    }
+
+    /** The fewest capped events for each counted one that the first tier of them allows by itself. */
+    public double leastRatio(int minute, double deviations) {
+        double noise = square(calibration.stddev(tallyIndex, minute));
+        double capped = Math.max(0, value(FIRST_CAPPED_TIER, minute));
+        double counted = Math.max(1, counted(minute));
+        return weight(FIRST_CAPPED_TIER)
+                * Math.max(0, capped - deviations * Math.sqrt(noise + capped))
+                / (counted + deviations * Math.sqrt(noise + counted));
+    }
+
+    /** The least share of the counted events that filled their listener's cap on their key. Only everyone's is read. */
+    public double leastFillingShare(int minute) {
+        double noise = square(calibration.stddev(tallyIndex, minute));
+        double filling = Math.max(0, value(TallyRule.FILLING_TIER, minute));
+        double counted = Math.max(1, counted(minute));
+        return (filling - Interval.Z_95 * Math.sqrt(noise + filling))
+                / (counted + Interval.Z_95 * Math.sqrt(noise + counted));
     }
 
     private Belief[] tiersAt(int minute) {

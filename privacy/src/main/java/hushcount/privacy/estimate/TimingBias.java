@@ -14,14 +14,14 @@ import hushcount.privacy.Interval;
  * @param untimed the part of the value whose keys are too small to show their own timing
  */
 public record TimingBias(double down, double downVariance, double up, double untimed) {
-    static final TimingBias NONE = new TimingBias(0, 0, 0, 0);
+    public static final TimingBias NONE = new TimingBias(0, 0, 0, 0);
 
     /** A key's is kept to a float's precision, so that a large read can pack it without changing it. */
-    TimingBias rounded() {
+    public TimingBias rounded() {
         return new TimingBias((float) down, (float) downVariance, (float) up, (float) untimed);
     }
 
-    TimingBias plus(TimingBias other) {
+    public TimingBias plus(TimingBias other) {
         return new TimingBias(
                 down + other.down, downVariance + other.downVariance, up + other.up, untimed + other.untimed);
     }

@@ -1,41 +1,64 @@
 package hushcount.privacy.estimate;
 
+import java.util.Arrays;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key's published values at the earlier minutes that the estimate of a running total reads. Each is null if the key was
- * hidden then.
- *
- * @param earlierHalfway what {@code halfway} was an anchor earlier
- * @param halfway about halfway through the day so far, which tells when the key was played
- * @param anchor at the last minute with little noise
+ * A key's published values at the earlier minutes that its day's estimator reads. Under {@code lookups = "listed"} a key is
+ * hidden until it is listed, so the earliest may be missing. Immutable.
  */
-public record Waypoints(
-        @Nullable Long earlierHalfway,
-        @Nullable Long halfway,
-        @Nullable Long anchor) {
-    public static final Waypoints NONE = new Waypoints(null, null, null);
+public final class Waypoints {
+    public static final Waypoints NONE = new Waypoints(new long[0]);
 
-    /** Their minutes of the day, for a total at this one. */
-    public static IntStream minutes(int minute) {
-        return IntStream.of(Estimator.earlierHalfway(minute), Estimator.halfway(minute), Estimator.anchor(minute));
+    private final long[] shown;
+
+    /** Keeps the array, which has the values from the earliest that is shown. */
+    public Waypoints(long... shown) {
+        this.shown = shown;
     }
 
-    /** For a day that began at its minute {@code first}. Nothing was counted before, and nothing is carried from there. */
-    public Waypoints from(int first, int minute) {
-        return new Waypoints(
-                Estimator.earlierHalfway(minute) < first ? Long.valueOf(0) : earlierHalfway,
-                Estimator.halfway(minute) < first ? Long.valueOf(0) : halfway,
-                Estimator.anchor(minute) < first ? null : anchor);
+    /** From a key's published values by minute, which are null where it is hidden. The minutes must not fall. */
+    public static Waypoints of(int[] minutes, IntFunction<@Nullable Long> published) {
+        long[] values = new long[minutes.length];
+        int first = minutes.length;
+        while (first > 0) {
+            Long value = published.apply(minutes[first - 1]);
+            if (value == null) {
+                break;
+            }
+            values[--first] = value;
+        }
+        return new Waypoints(first == 0 ? values : Arrays.copyOfRange(values, first, values.length));
     }
 
-    /** From a key's published values by minute of the day. */
-    public static Waypoints of(int minute, IntFunction<@Nullable Long> published) {
-        return new Waypoints(
-                published.apply(Estimator.earlierHalfway(minute)),
-                published.apply(Estimator.halfway(minute)),
-                published.apply(Estimator.anchor(minute)));
+    /** How many values are shown. */
+    public int size() {
+        return shown.length;
+    }
+
+    /** Index 0 is the earliest that is shown. */
+    public long get(int index) {
+        return shown[index];
+    }
+
+    /** Null if none is shown. */
+    public @Nullable Long latest() {
+        return shown.length == 0 ? null : shown[shown.length - 1];
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Waypoints waypoints && Arrays.equals(shown, waypoints.shown);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(shown);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(shown);
     }
 }

@@ -58,10 +58,6 @@ public final class Publisher {
         return this;
     }
 
-    Salts salts() {
-        return salts;
-    }
-
     /** The published count of any key, played or not. */
     public long publish(byte[] key, int offset, int length, int minute, long exactCount) {
         deriveNoise(key, offset, length, minute, minute);
@@ -73,6 +69,17 @@ public final class Publisher {
         deriveNoise(key, offset, length, first, last);
         for (int minute = first; minute <= last; minute++) {
             counts[minute] += noise[minute];
+        }
+    }
+
+    /** The same for counts by position among some minutes, which must not fall. */
+    void publishAt(byte[] key, int[] minutes, long[] counts) {
+        Objects.checkFromToIndex(minutes[0], minutes[minutes.length - 1] + 1, Tree.MINUTES);
+        gaussians.select(key, 0, key.length);
+        tree.derive(gaussians, salts, minutes, unscaled);
+        double scale = calibration.scale(KeyCodec.keyIndex(key, 0));
+        for (int i = 0; i < minutes.length; i++) {
+            counts[i] += Math.round(scale * unscaled[minutes[i]]);
         }
     }
 

@@ -6,6 +6,7 @@ import java.math.MathContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * The tree's noise, drawn from left to right, so that a new salt changes no earlier minute and makes all later ones
@@ -20,6 +21,7 @@ final class SaltedNoise implements TreeNoise {
     private static final double UNIT = 0x1p-55;
 
     private static final int ROOT_HEIGHT = Tree.LEVELS - 1;
+    private static final int[] EVERY_MINUTE = IntStream.range(0, Tree.MINUTES).toArray();
     private static final Map<List<Double>, Spreads> BY_SHARES = new ConcurrentHashMap<>();
 
     private final Spreads spreads;
@@ -36,6 +38,17 @@ final class SaltedNoise implements TreeNoise {
 
     @Override
     public void derive(Source gaussians, Salts salts, int first, int last, double[] byMinute) {
+        derive(gaussians, salts, EVERY_MINUTE, first, last, byMinute);
+    }
+
+    @Override
+    public void derive(Source gaussians, Salts salts, int[] minutes, double[] byMinute) {
+        derive(gaussians, salts, minutes, 0, minutes[minutes.length - 1], byMinute);
+    }
+
+    /** For the minutes from an index on, up to the last. A block is halved only while one of those lies before its end. */
+    private void derive(Source gaussians, Salts salts, int[] minutes, int firstIndex, int last, double[] byMinute) {
+        int wanted = firstIndex;
         for (int run = 0, at = 0; at <= last; run++) {
             long salt = salts.value(run);
             int end = Math.min(salts.end(run), last + 1);
@@ -49,7 +62,10 @@ final class SaltedNoise implements TreeNoise {
                             + fixed(spreads.ofTotal[node(at, height)], gaussians.of(salt, -at));
                     drawnUntil = at + (1 << height);
                 }
-                while (height > 0 && at + (1 << height) > Math.min(end, first + 1)) {
+                while (minutes[wanted] < at) {
+                    wanted++;
+                }
+                while (height > 0 && at + (1 << height) > Math.min(end, minutes[wanted] + 1)) {
                     long difference = fixed(spreads.ofDifference[height], gaussians.of(salt, node(at, height)));
                     long left = (total + difference) >> 1;
                     rightHalves[--height] = total - left;

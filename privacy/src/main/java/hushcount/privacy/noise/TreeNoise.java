@@ -9,4 +9,7 @@ interface TreeNoise {
 
     /** Sets {@code byMinute[first..last]}, and perhaps earlier places. A minute's value is the same in any range. */
     void derive(Source gaussians, Salts salts, int first, int last, double[] byMinute);
+
+    /** Sets {@code byMinute} at these minutes, which must not fall, and perhaps at earlier places. */
+    void derive(Source gaussians, Salts salts, int[] minutes, double[] byMinute);
 }

@@ -2,6 +2,7 @@ package hushcount.privacy.noise;
 
 import hushcount.privacy.Tree;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The noise of days that stored formats 1 and 2 planned: each node's Gaussian follows from the day's secret alone. */
 final class UnsaltedNoise implements TreeNoise {
@@ -14,11 +15,17 @@ final class UnsaltedNoise implements TreeNoise {
 
     @Override
     public void derive(Source gaussians, Salts ignored, int first, int last, double[] byMinute) {
-        for (int minute = first; minute <= last; minute++) {
+        derive(gaussians, ignored, IntStream.rangeClosed(first, last).toArray(), byMinute);
+    }
+
+    @Override
+    public void derive(Source gaussians, Salts ignored, int[] minutes, double[] byMinute) {
+        for (int i = 0; i < minutes.length; i++) {
+            int minute = minutes[i];
             double sum = 0;
             for (int level = 0; level < Tree.LEVELS; level++) {
                 int node = Tree.node(level, minute);
-                if (minute == first || node != Tree.node(level, minute - 1)) {
+                if (i == 0 || node != Tree.node(level, minutes[i - 1])) {
                     byNode[node] = gaussians.of(0, node);
                 }
                 sum += Tree.weight(shares, level, minute) * byNode[node];

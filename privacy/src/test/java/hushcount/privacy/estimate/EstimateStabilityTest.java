@@ -10,6 +10,7 @@ import hushcount.privacy.Fixtures;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -92,12 +93,17 @@ class EstimateStabilityTest {
         for (int day = 0; day < DAYS; day++) {
             Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY + day, CALIBRATION, Fixtures.SECRET));
             long[] counts = Fixtures.published(publisher, Fixtures.key(1), exact.clone());
-            Estimator estimator = new Estimator(
-                            CALIBRATION, 0, tallies(publisher, List.of(), counted, capped, 1), (_, _) -> 0)
+            Estimator estimator = Estimators.ofEveryone(
+                            CALIBRATION, 0, 0, tallies(publisher, List.of(), counted, capped, 1), (_, _) -> 0)
                     .ofGroup(tallies(publisher, List.of("US"), counted, capped, 0.2));
             long[] estimates = IntStream.range(0, MINUTES)
                     .mapToLong(minute -> estimator
-                            .total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute])
+                            .total(
+                                    minute,
+                                    Waypoints.of(
+                                            Estimators.waypointMinutes(CALIBRATION.versions(), minute),
+                                            at -> counts[at]),
+                                    counts[minute])
                             .value())
                     .toArray();
             ofCount.add(counts, exact, raw);

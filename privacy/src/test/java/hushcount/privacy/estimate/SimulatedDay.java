@@ -9,6 +9,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
  * Uneven listeners who play steadily all day, through the real caps, tallies and noise. A sample of them stands for the
  * audience. A key has a fixed share of everyone's events, all day or in some hours.
  */
-final class SimulatedDay {
+public final class SimulatedDay {
     private static final int SAMPLE = 4000;
     private static final double KEY_SHARE = 0.001;
     private static final double ACTIVITY_SPREAD = 0.7;
@@ -44,11 +45,11 @@ final class SimulatedDay {
         }
     }
 
-    SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
+    public SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
         this(calibration, meanEvents, listeners, SAMPLE);
     }
 
-    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample) {
+    public SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample) {
         this(calibration, meanEvents, listeners, sample, 0, 0, 0);
     }
 
@@ -149,8 +150,9 @@ final class SimulatedDay {
     private Estimator everyones(List<SimulatedDay> audiences) {
         long[][] activity = published(Activity.keys(), audiences, added -> added.activity);
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
-        return new Estimator(
+        return Estimators.ofEveryone(
                 calibration,
+                0,
                 0,
                 tallies(List.of(), audiences),
                 (position, minute) -> activity[levels.get(position)][minute]);
@@ -194,15 +196,19 @@ final class SimulatedDay {
         return this;
     }
 
-    long raw(int minute) {
+    public long raw(int minute) {
         return raw[minute];
     }
 
-    Estimate total(int minute) {
-        return estimator.total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute]);
+    public Estimate total(int minute) {
+        return estimator.total(minute, waypoints(minute, counts), counts[minute]);
     }
 
-    record Reading(long raw, Estimate estimate) {}
+    private Waypoints waypoints(int minute, long[] values) {
+        return Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> values[at]);
+    }
+
+    public record Reading(long raw, Estimate estimate) {}
 
     /** One key's running totals. */
     final class Track {
@@ -219,15 +225,13 @@ final class SimulatedDay {
         }
 
         Reading at(int minute) {
-            return new Reading(
-                    raws[minute], estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
+            return new Reading(raws[minute], estimator.total(minute, waypoints(minute, values), values[minute]));
         }
 
         Reading between(int since, int minute) {
             return new Reading(
                     raws[minute] - raws[since],
-                    estimator.change(
-                            since, minute, values[since], Waypoints.of(minute, at -> values[at]), values[minute]));
+                    estimator.change(since, minute, values[since], waypoints(minute, values), values[minute]));
         }
     }
 
@@ -252,7 +256,7 @@ final class SimulatedDay {
         return new Track(key, ofKey.apply(all), ofKey.apply(counted));
     }
 
-    Reading playedOnly(int fromHour, int toHour, double share, int minute) {
+    public Reading playedOnly(int fromHour, int toHour, double share, int minute) {
         return playedOnly(fromHour, toHour, share).at(minute);
     }
 
@@ -272,7 +276,7 @@ final class SimulatedDay {
         return new Track(running(allLooped, scale * share), running(countedLooped, scale * share));
     }
 
-    Estimate change(int since, int minute) {
-        return estimator.change(since, minute, counts[since], Waypoints.of(minute, at -> counts[at]), counts[minute]);
+    public Estimate change(int since, int minute) {
+        return estimator.change(since, minute, counts[since], waypoints(minute, counts), counts[minute]);
     }
 }

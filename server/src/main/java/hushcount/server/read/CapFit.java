@@ -5,8 +5,8 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
-import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.figure.Fetch;
@@ -70,10 +70,14 @@ public final class CapFit {
                 .flatMap(preferred -> Tallies.keys(release.parameters(), 0, List.of(), preferred).stream())
                 .toList();
         Fetch tallies = new Fetch(
-                counters, release, keys, Estimator.tallyMinutes(minute).map(each -> midnight + each));
+                counters,
+                release,
+                keys,
+                Estimators.tallyMinutes(release.parameters().versions(), minute).map(each -> midnight + each));
         tallies.await(env, FOR_TALLIES);
-        double refused = new Estimator(
+        double refused = Estimators.ofEveryone(
                         release.calibration(),
+                        0,
                         0,
                         (tier, at) -> IntStream.iterate(tier, key -> key < keys.size(), key -> key + tiers)
                                 .mapToLong(key -> Objects.requireNonNullElse(tallies.count(key, midnight + at), 0L))

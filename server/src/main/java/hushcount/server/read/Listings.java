@@ -2,6 +2,7 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
@@ -341,6 +342,19 @@ public final class Listings {
     private List<Reading> readings(Release release, @Nullable Period period, Supplier<List<Row>> fetch) {
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         List<Row> rows = fetch.get();
+        List<byte[]> keys = rows.stream().map(Row::key).toList();
+        List<Reading> readings = new ArrayList<>();
+        int from = 0;
+        do {
+            int to = DayFigures.endOfRun(release, keys, from);
+            readings.addAll(readings(lookUp, release, period, rows.subList(from, to)));
+            from = to;
+        } while (from < rows.size());
+        return readings;
+    }
+
+    private static List<Reading> readings(
+            SteadyLookUp lookUp, Release release, @Nullable Period period, List<Row> rows) {
         Span span = period == null ? new Span(null, release) : period.spans().getFirst();
         List<byte[]> keys = rows.stream().map(Row::key).toList();
         DayFigures figures = new DayFigures(lookUp, release, keys, span.minutes());
@@ -348,12 +362,12 @@ public final class Listings {
         DelayMarks delayMarks =
                 new DelayMarks(lookUp, Room.UNLIMITED, List.of(new Stop(release, period)), release, keys);
         ChanceListings chanceListings = new ChanceListings(release, keys);
-        for (int i = 0; i < rows.size(); i++) {
+        for (int i = 0; i < rows.size() && chanceListings.arePossible(); i++) {
             chanceListings.offer(
                     i,
                     release.minute(),
                     rows.get(i).count(),
-                    rows.get(i).waypoints().anchor());
+                    rows.get(i).waypoints().latest());
         }
         chanceListings.resolve(lookUp);
         lookUp.finish();
@@ -361,13 +375,13 @@ public final class Listings {
         return IntStream.range(0, rows.size())
                 .mapToObj(i -> {
                     Row row = rows.get(i);
-                    Figure total = figures.total(i, release.minute(), row.waypoints(), row.count());
+                    Waypoints waypoints = row.waypoints();
+                    Figure total = figures.total(i, release.minute(), waypoints, row.count());
                     Figure change = since == null
                             ? total
                             : row.hiddenEarlier()
                                     ? null
-                                    : figures.change(
-                                            i, since, release.minute(), row.earlier(), row.waypoints(), row.count());
+                                    : figures.change(i, since, release.minute(), row.earlier(), waypoints, row.count());
                     return new Reading(
                             row.key(),
                             release.minute(),

@@ -6,6 +6,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -99,7 +100,10 @@ final class Expect {
                         reference.published(key, minute),
                         rising && !isHidden(key, since) ? reference.published(key, since) : 0,
                         rising && isHidden(key, since),
-                        Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
+                        Waypoints.of(
+                                Estimators.waypointMinutes(
+                                        day.day().plan().calibration().versions(), Minutes.ofDay(minute)),
+                                at -> shownAt(key, at))))
                 .toList();
     }
 

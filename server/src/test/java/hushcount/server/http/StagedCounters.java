@@ -6,6 +6,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
@@ -152,7 +153,10 @@ final class StagedCounters implements CounterReader {
                         count(publisher, key, minute),
                         since == null || isHidden(day, key, since) ? 0 : count(publisher, key, since),
                         since != null && isHidden(day, key, since),
-                        Waypoints.of(minute - midnight, at -> count(publisher, key, midnight + at))));
+                        Waypoints.of(
+                                Estimators.waypointMinutes(
+                                        day.day().plan().calibration().versions(), minute - midnight),
+                                at -> count(publisher, key, midnight + at))));
     }
 
     @Override

@@ -57,7 +57,7 @@ public final class ReadServer implements AutoCloseable {
             LocalFiles files,
             IntFunction<Optional<ShardStore>> stores) {
         this.env = env;
-        releases = new ShardReleases(env.maxHeapBytes() / 8);
+        releases = new ShardReleases(env.maxHeapBytes() / 8, hasher);
         int threads = Math.clamp(env.processors() / 2, 1, 8);
         smallThreads = env.pool("counter-read", Urgency.RELEASE, threads);
         largeThreads = env.pool("counter-bulk-read", Urgency.VERDICT, threads);
@@ -147,6 +147,6 @@ public final class ReadServer implements AutoCloseable {
         }
         Catalogue catalogue = Catalogue.of(scan.filter().catalogue(), files)
                 .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
-        return releases.get(shard, history, scan).scan(scan, catalogue).encode();
+        return releases.get(shard, history, scan).scan(scan, history, catalogue).encode();
     }
 }

@@ -3,6 +3,7 @@ package hushcount.server.counter.serve;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Tree;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.view.View.Published;
 import java.nio.ByteBuffer;
@@ -18,7 +19,9 @@ import java.util.Optional;
  */
 final class RecentTallies {
     private static final int MOST_TALLIES = 2048;
-    private static final int MOST_MINUTES = 8;
+
+    /** All of a day's anchors, and both ends of a period. */
+    private static final int MOST_MINUTES = Tree.MINUTES / Tree.ANCHOR_SPAN + 2;
 
     private record Name(DaySecret day, IntBuffer minutes, ByteBuffer key) {
         Name(Published day, int[] minutes, byte[] key) {

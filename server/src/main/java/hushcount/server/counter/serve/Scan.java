@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Row;
 import hushcount.wire.ByteReader;
@@ -86,29 +85,11 @@ record Scan(
         out.writeBytes(row.key())
                 .writeSignedVarint(row.count())
                 .writeSignedVarint(row.earlier())
-                .writeBoolean(row.hiddenEarlier());
-        writeOptional(out, row.waypoints().earlierHalfway());
-        writeOptional(out, row.waypoints().halfway());
-        writeOptional(out, row.waypoints().anchor());
-    }
-
-    private static void writeOptional(ByteWriter out, @Nullable Long count) {
-        out.writeBoolean(count != null);
-        if (count != null) {
-            out.writeSignedVarint(count);
-        }
-    }
-
-    private static @Nullable Long readOptional(ByteReader in) {
-        return in.readBoolean() ? in.readSignedVarint() : null;
+                .writeBoolean(row.hiddenEarlier())
+                .writeBytes(row.packedWaypoints());
     }
 
     private static Row readRow(ByteReader in) {
-        return new Row(
-                in.readBytes(),
-                in.readSignedVarint(),
-                in.readSignedVarint(),
-                in.readBoolean(),
-                new Waypoints(readOptional(in), readOptional(in), readOptional(in)));
+        return new Row(in.readBytes(), in.readSignedVarint(), in.readSignedVarint(), in.readBoolean(), in.readBytes());
     }
 }

@@ -3,6 +3,7 @@ package hushcount.server.counter.serve;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.ExactCounts;
 import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.noise.Salts;
@@ -15,9 +16,7 @@ import hushcount.server.counter.tally.SpanTotals;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 
@@ -32,13 +31,13 @@ final class ShardRelease {
     /** Empty unless this is for risers. A count that may not be shown is 0, so that the order does not tell it. */
     private final long[] earlier;
 
-    /** By minute; none on a day without estimates. Not published yet, since few rows are sent and noise is most of the cost. */
-    private final Map<Integer, ExactCounts> atWaypoints = new HashMap<>();
+    private final RecentWaypoints waypoints;
 
     /** By row: the first minute whose count may be shown. */
     private final int[] shownFrom;
 
-    ShardRelease(int shard, History history, Scan scan, SpanTotals totals) {
+    ShardRelease(int shard, History history, Scan scan, SpanTotals totals, RecentWaypoints waypoints) {
+        this.waypoints = waypoints;
         plan = history.plan();
         salts = history.salts();
         Parameters parameters = plan.calibration().parameters();
@@ -51,9 +50,6 @@ final class ShardRelease {
         }
         keys = bytes.toByteArray();
         counts = published(listed, scan.minute());
-        if (parameters.estimation().enabled()) {
-            Waypoints.minutes(scan.minute()).forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
-        }
         shownFrom = new int[listed.size()];
         Arrays.setAll(shownFrom, row -> anyKey ? 0 : listed.listedAt(row));
         earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(listed, scan.since());
@@ -63,29 +59,41 @@ final class ShardRelease {
     long heapBytes() {
         return keys.length
                 + (long) Integer.BYTES * (starts.length + shownFrom.length)
-                + (long) Long.BYTES * (counts.length * (1 + atWaypoints.size()) + earlier.length);
+                + (long) Long.BYTES * (counts.length + earlier.length);
     }
 
-    Scan.Answer scan(Scan scan, Catalogue catalogue) {
+    Scan.Answer scan(Scan scan, History history, Catalogue catalogue) {
         IntPredicate matches =
                 row -> scan.filter().matches(keys, starts[row], starts[row + 1] - starts[row], catalogue);
         List<Row> rows = scan.largestFirst() ? largest(scan, matches) : following(scan, matches);
         int size = scan.rowsThatFit(rows);
-        return new Scan.Answer(
-                rows.stream().limit(size).map(row -> completed(row, scan)).toList(), size < rows.size());
+        return new Scan.Answer(completed(rows.subList(0, size), scan, history), size < rows.size());
     }
 
     /** The waypoints spare the asker a second round of questions, for the estimates. */
-    private Row completed(Row row, Scan scan) {
-        byte[] key = row.key();
-        int index = firstAfter(key) - 1;
-        boolean hiddenEarlier = scan.since() != Scan.NO_MINUTE && scan.since() < shownFrom[index];
-        return new Row(key, row.count(), row.earlier(), hiddenEarlier, Waypoints.of(scan.minute(), at -> {
-            ExactCounts exact = atWaypoints.get(at);
-            return exact == null || at < shownFrom[index]
-                    ? null
-                    : exact.publish(index, plan.publisher(salts), key, 0, key.length, at);
-        }));
+    private List<Row> completed(List<Row> rows, Scan scan, History history) {
+        Parameters parameters = plan.calibration().parameters();
+        int[] minutes = parameters.estimation().enabled()
+                ? Estimators.waypointMinutes(parameters.versions(), scan.minute())
+                : new int[0];
+        long[][] byRow = waypoints.of(history, rows.stream().map(Row::key).toList(), minutes);
+        List<Row> completed = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i++) {
+            Row row = rows.get(i);
+            int from = shownFrom[firstAfter(row.key()) - 1];
+            long[] values = byRow[i];
+            int hidden = 0;
+            while (hidden < minutes.length && minutes[hidden] < from) {
+                hidden++;
+            }
+            completed.add(new Row(
+                    row.key(),
+                    row.count(),
+                    row.earlier(),
+                    scan.since() != Scan.NO_MINUTE && scan.since() < from,
+                    new Waypoints(Arrays.copyOfRange(values, hidden, values.length))));
+        }
+        return completed;
     }
 
     /** One more than the limit, if there are so many. */

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ final class ShardReleases {
 
     private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final SpanTotals totals = new SpanTotals();
+    private final RecentWaypoints waypoints;
     private final long mostBytes;
     private long bytes;
 
@@ -25,7 +27,8 @@ final class ShardReleases {
         long bytes;
     }
 
-    ShardReleases(long mostBytes) {
+    ShardReleases(long mostBytes, KeyHasher hasher) {
+        waypoints = new RecentWaypoints(hasher);
         this.mostBytes = mostBytes;
     }
 
@@ -39,7 +42,7 @@ final class ShardReleases {
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {
-                slot.release = new ShardRelease(shard, history, scan, totals);
+                slot.release = new ShardRelease(shard, history, scan, totals, waypoints);
                 admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
             return slot.release;

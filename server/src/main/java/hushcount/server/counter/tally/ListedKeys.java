@@ -1,7 +1,6 @@
 package hushcount.server.counter.tally;
 
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.noise.ExactCounts;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Listings;
@@ -76,12 +75,7 @@ public final class ListedKeys {
     /** By row. */
     public ExactCounts countsAt(int minute) {
         long[] counts = countsBeforeSpanOf(minute);
-        if (Estimator.anchor(minute) == minute) {
-            // Estimates read these minutes again for half an hour or more.
-            fillIn(counts, minute, keys -> raiseWithinSpan(counts, keys, minute));
-        } else {
-            raiseWithinSpan(counts, byOrdinal, minute);
-        }
+        raiseWithinSpan(counts, byOrdinal, minute);
         long[] byRow = new long[counts.length];
         for (int seniority = 0; seniority < counts.length; seniority++) {
             byRow[rowsBySeniority[seniority]] = counts[seniority];

@@ -31,7 +31,7 @@ public final class BlockRows implements Admission.Sink {
     private static final int ACTIVITY = -1;
     private static final int DELAY = -2;
 
-    private static final int MOST_NOTES = CAPACITY * (Parameters.MAX_KEYS + Activity.LEVELS + 1);
+    private static final int MOST_NOTES = CAPACITY * (2 * Parameters.MAX_KEYS + Activity.LEVELS + 1);
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record HashedKey(byte[] bytes, long hash) {}

@@ -3,7 +3,7 @@ package hushcount.server.read.figure;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
-import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.Tree;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,20 +47,20 @@ public final class ChanceListings {
     }
 
     /** Whether the day can have unconfirmed keys at all. */
-    boolean arePossible() {
+    public boolean arePossible() {
         return possible;
     }
 
     /**
      * Takes a listed key's published count. A key's minutes must come together.
      *
-     * @param atAnchor its count at that minute's anchor, if that is at hand. It spares most keys a look-up.
+     * @param atAnchor its count at the last anchor before that minute, if that is at hand. It spares most keys a look-up.
      */
     public void offer(int key, int minute, long count, @Nullable Long atAnchor) {
         if (!possible || confirms(key, minute, count) || (!doubted.isEmpty() && doubted.getLast() == key)) {
             return;
         }
-        int anchor = midnight + Estimator.anchor(minute - midnight);
+        int anchor = midnight + (minute - midnight) / Tree.ANCHOR_SPAN * Tree.ANCHOR_SPAN - 1;
         if (atAnchor == null || !isTest(anchor) || !confirms(key, anchor, atAnchor)) {
             doubted.add(key);
         }

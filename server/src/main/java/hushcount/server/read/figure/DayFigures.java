@@ -9,13 +9,16 @@ import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * figures can be had once the look-up has finished. Keys are given by their positions.
  */
 public final class DayFigures {
+    /** Late in a day, a group's tallies and its estimator take about 30 KB. */
+    private static final int MOST_GROUPS = 500;
+
     private record Group(int keyIndex, List<String> values, boolean preferred) {}
 
     private record Noise(int keyIndex, int since, int minute) {}
@@ -55,9 +61,19 @@ public final class DayFigures {
                         preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
-                .flatMap(minute -> Estimator.tallyMinutes(minute - midnight))
+                .flatMap(minute -> Estimators.tallyMinutes(parameters.versions(), minute - midnight))
                 .map(minute -> midnight + minute);
         tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
+    }
+
+    /** The position after the longest run of keys, from a position on, whose groups' estimators can be held at once. */
+    public static int endOfRun(Release release, List<byte[]> keys, int from) {
+        Set<List<String>> groups = new HashSet<>();
+        int to = keys.size() - from <= MOST_GROUPS ? keys.size() : from;
+        while (to < keys.size() && groups.size() < MOST_GROUPS) {
+            groups.add(Tallies.groupOf(release.parameters(), keys.get(to++)));
+        }
+        return to;
     }
 
     private Estimator estimatorOf(Group group) {
@@ -66,8 +82,9 @@ public final class DayFigures {
             Estimator.Published published =
                     want(Tallies.keys(release.parameters(), group.keyIndex, group.values, group.preferred));
             estimator = group.values.isEmpty()
-                    ? new Estimator(
+                    ? Estimators.ofEveryone(
                             release.calibration(),
+                            release.firstWithValues() - midnight,
                             group.keyIndex,
                             published,
                             want(HeavyListening.keys(release.parameters())))
@@ -93,22 +110,25 @@ public final class DayFigures {
     IntStream waypointMinutes(int minute) {
         return estimators.isEmpty()
                 ? IntStream.empty()
-                : Waypoints.minutes(minute - midnight).map(ofDay -> midnight + ofDay);
+                : IntStream.of(waypointMinutesOfDay(minute)).map(ofDay -> midnight + ofDay);
     }
 
     /** @param published by minute */
     Waypoints waypoints(int minute, IntFunction<@Nullable Long> published) {
         return estimators.isEmpty()
                 ? Waypoints.NONE
-                : Waypoints.of(minute - midnight, ofDay -> published.apply(midnight + ofDay));
+                : Waypoints.of(waypointMinutesOfDay(minute), ofDay -> published.apply(midnight + ofDay));
+    }
+
+    private int[] waypointMinutesOfDay(int minute) {
+        return Estimators.waypointMinutes(release.parameters().versions(), minute - midnight);
     }
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
         int ofDay = minute - midnight;
-        Waypoints before = waypoints.from(release.firstReadOfDay() - midnight, ofDay);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));
+                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, waypoints, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {

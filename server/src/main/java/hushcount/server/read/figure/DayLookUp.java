@@ -36,7 +36,7 @@ public final class DayLookUp {
                 Long count = counts.count(key, minute);
                 if (count != null && listed(key, minute)) {
                     chanceListings.offer(
-                            key, minute, count, waypoints(key, minute).anchor());
+                            key, minute, count, waypoints(key, minute).latest());
                 }
             }
         }

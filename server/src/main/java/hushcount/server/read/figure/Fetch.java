@@ -1,6 +1,7 @@
 package hushcount.server.read.figure;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Tree;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -23,7 +24,7 @@ public final class Fetch {
     /** Minutes before the first that the day reads are left out. */
     public Fetch(CounterReader counters, Release release, List<byte[]> keys, IntStream minutes) {
         this.keys = keys.size();
-        this.minutes = minutes.filter(minute -> minute >= release.firstReadOfDay())
+        this.minutes = minutes.filter(minute -> minute >= release.firstWithValues())
                 .sorted()
                 .distinct()
                 .toArray();
@@ -38,6 +39,14 @@ public final class Fetch {
 
     int keys() {
         return keys;
+    }
+
+    /** How many of its values lie at anchor minutes, whose noise is drawn in one step each. */
+    long valuesAtAnchors() {
+        return keys
+                * Arrays.stream(minutes)
+                        .filter(minute -> (minute + 1) % Tree.ANCHOR_SPAN == 0)
+                        .count();
     }
 
     long values() {

@@ -1,6 +1,8 @@
 package hushcount.server.read.figure;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Tree;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,6 +40,12 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
 
     private static final int BYTES_PER_GROUP = 3000;
 
+    /** The newest estimator also reads a key and its group's tallies at each anchor of the day. */
+    private static final int BYTES_PER_KEY_ANCHOR = 14;
+
+    private static final int BYTES_PER_GROUP_ANCHOR = 600;
+    private static final int BYTES_PER_GROUP_ANCHOR_MINUTE = 80;
+
     /**
      * Divides a read of one day into pieces.
      *
@@ -45,6 +53,9 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
      */
     public static List<Piece> cut(Release day, int[] minutes, List<byte[]> keys) {
         boolean estimates = day.parameters().estimation().enabled();
+        int anchors = estimates && day.parameters().versions().scalesBySpan()
+                ? Minutes.ofDay(day.minute()) / Tree.ANCHOR_SPAN
+                : 0;
         List<Piece> pieces = new ArrayList<>();
         for (int from = 0, to = 0; from < keys.size(); from = to) {
             Set<List<String>> groups = new HashSet<>();
@@ -53,11 +64,14 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
                 byte[] key = keys.get(to++);
                 bytes += BYTES_PER_KEY
                         + (long) COPIES_OF_KEY * key.length
-                        + (long) BYTES_PER_KEY_MINUTE * minutes.length;
+                        + (long) BYTES_PER_KEY_MINUTE * minutes.length
+                        + (long) BYTES_PER_KEY_ANCHOR * anchors;
                 if (estimates && groups.add(Tallies.groupOf(day.parameters(), key))) {
                     bytes += BYTES_PER_GROUP
                             + (long) TALLIES_PER_GROUP * COPIES_OF_KEY * key.length
-                            + (long) BYTES_PER_GROUP_MINUTE * minutes.length;
+                            + (long) BYTES_PER_GROUP_MINUTE * minutes.length
+                            + anchors
+                                    * (BYTES_PER_GROUP_ANCHOR + (long) BYTES_PER_GROUP_ANCHOR_MINUTE * minutes.length);
                 }
             }
             pieces.add(new Piece(day, minutes, from, to, to - from + TALLIES_PER_GROUP * groups.size(), bytes));

@@ -15,6 +15,7 @@ public final class SteadyLookUp {
     private static final long BASE_NANOS = 10_000_000;
     private static final long NANOS_PER_KEY = 2_000;
     private static final long NANOS_PER_VALUE = 1_000;
+    private static final long NANOS_PER_ANCHOR = 150;
 
     private final Environment env;
     private final CounterReader counters;
@@ -30,7 +31,9 @@ public final class SteadyLookUp {
 
     Fetch ask(Release release, List<byte[]> keys, IntStream minutes) {
         Fetch fetch = new Fetch(counters, release, keys, minutes);
-        stepNanos += fetch.keys() * NANOS_PER_KEY + fetch.values() * NANOS_PER_VALUE;
+        stepNanos += fetch.keys() * NANOS_PER_KEY
+                + (fetch.values() - fetch.valuesAtAnchors()) * NANOS_PER_VALUE
+                + fetch.valuesAtAnchors() * NANOS_PER_ANCHOR;
         asked.add(fetch);
         return fetch;
     }

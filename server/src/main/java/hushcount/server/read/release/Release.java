@@ -1,5 +1,6 @@
 package hushcount.server.read.release;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
@@ -31,6 +32,11 @@ public record Release(View view, View.Published day, int minute) {
 
     public int firstReadOfDay() {
         return day.day().firstReadMinute();
+    }
+
+    /** Before a day's first minute, its values are noise around zero. The newest estimator reads them, to take that noise out. */
+    public int firstWithValues() {
+        return parameters().versions().scalesBySpan() ? Minutes.firstOf(Minutes.day(minute)) : firstReadOfDay();
     }
 
     public Topology topology() {

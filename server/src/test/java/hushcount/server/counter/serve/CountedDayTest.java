@@ -114,7 +114,7 @@ class CountedDayTest {
             beforeClose = tally.history();
         }
         assertThatIllegalStateException()
-                .isThrownBy(() -> new ShardReleases(1 << 28)
+                .isThrownBy(() -> new ShardReleases(1 << 28, HASHER)
                         .get(0, beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
     }
 
@@ -160,6 +160,35 @@ class CountedDayTest {
         assertThat(found).isEqualTo(expected).hasSameSizeAs(KEYS);
     }
 
+    /** An archive gives the keys other ordinals, and what the reads of the open day have kept must not mix them up. */
+    @Test
+    void rowsKeepTheirWaypointsOnceTheirDayIsArchived() throws IOException {
+        ShardReleases shared = new ShardReleases(1 << 28, HASHER);
+        try (DayTally tally = empty(root);
+                DayLog log = new DayLog(root.resolve("day"))) {
+            for (int minute = 0; minute <= 40; minute++) {
+                countOneMinute(tally, KEYS.subList(0, Math.min(KEYS.size(), minute + 1)), 10_000);
+            }
+            assertThat(download(shared, tally.history(), 35)).hasSizeGreaterThan(1);
+            Archive.write(log.append(tally.checkpoint(MIDNIGHT + 40)), root.resolve("archive"));
+        }
+        try (Archive archive = Archive.open(root.resolve("archive"))) {
+            History history = History.ofArchive(PLAN, archive.contents());
+            for (int minute : new int[] {35, 37}) {
+                assertThat(download(shared, history, minute))
+                        .allSatisfy(row -> assertThat(row.waypoints().latest())
+                                .isEqualTo(LookUps.one(history, HASHER, row.key(), MIDNIGHT + 31)));
+            }
+        }
+    }
+
+    private static List<Row> download(ShardReleases releases, History history, int minute) {
+        Scan scan = new Scan(minute, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
+        return releases.get(0, history, scan)
+                .scan(scan, history, Catalogue.EMPTY)
+                .rows();
+    }
+
     @Test
     void theLongestKeysAreListedWholeAfterARestartAndInTheArchive() throws IOException {
         List<byte[]> keys = IntStream.range(1000, 1100)
@@ -177,9 +206,10 @@ class CountedDayTest {
         }
         try (Archive archive = Archive.open(root.resolve("archive"))) {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
-            assertThat(new ShardReleases(1 << 28)
-                            .get(0, History.ofArchive(PLAN, archive.contents()), scan)
-                            .scan(scan, Catalogue.EMPTY)
+            History history = History.ofArchive(PLAN, archive.contents());
+            assertThat(new ShardReleases(1 << 28, HASHER)
+                            .get(0, history, scan)
+                            .scan(scan, history, Catalogue.EMPTY)
                             .rows())
                     .extracting(Row::key)
                     .containsExactlyInAnyOrderElementsOf(keys);

@@ -55,10 +55,12 @@ class ReadWorkTest {
     @Test
     void aReadTouchesTheSameRunsWheneverItsKeysWereLastPlayed() throws IOException {
         List<Consumer<History>> reads = List.of(
-                history -> scan(new ShardReleases(1 << 28), history, top(LAST)),
-                history ->
-                        scan(new ShardReleases(1 << 28), history, new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
-                history -> scan(new ShardReleases(1 << 28), history, download(LAST)),
+                history -> scan(new ShardReleases(1 << 28, HASHER), history, top(LAST)),
+                history -> scan(
+                        new ShardReleases(1 << 28, HASHER),
+                        history,
+                        new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
+                history -> scan(new ShardReleases(1 << 28, HASHER), history, download(LAST)),
                 history -> LookUps.one(history, HASHER, TALLIES.getFirst(), MIDNIGHT + LAST));
         try (Day without = new Day(-1);
                 Day with = new Day(315)) {
@@ -96,14 +98,14 @@ class ReadWorkTest {
     @Test
     void laterReleasesSkipEarlierSpansAndAnswerTheSame() throws IOException {
         try (Day day = new Day(LAST)) {
-            ShardReleases shared = new ShardReleases(1 << 28);
+            ShardReleases shared = new ShardReleases(1 << 28, HASHER);
             for (int minute : new int[] {290, 310, 325, 150, 329, 300, 0}) {
                 assertThat(scan(shared, day.history(), download(minute)))
-                        .isEqualTo(scan(new ShardReleases(1 << 28), day.history(), download(minute)));
+                        .isEqualTo(scan(new ShardReleases(1 << 28, HASHER), day.history(), download(minute)));
             }
             assertThat(runsRead(day.history(), history -> {
-                        ShardReleases warm = new ShardReleases(1 << 28);
-                        scan(warm, day.history(), top(LAST - 1));
+                        ShardReleases warm = new ShardReleases(1 << 28, HASHER);
+                        scan(warm, day.history(), download(LAST - 1));
                         scan(warm, history, top(LAST));
                     }))
                     .isEqualTo(day.history().through(LAST, Kind.RUN).size() - 2);
@@ -130,7 +132,9 @@ class ReadWorkTest {
     }
 
     private static byte[] scan(ShardReleases releases, History history, Scan scan) {
-        return releases.get(0, history, scan).scan(scan, Catalogue.EMPTY).encode();
+        return releases.get(0, history, scan)
+                .scan(scan, history, Catalogue.EMPTY)
+                .encode();
     }
 
     private static Scan top(int minute) {

@@ -126,7 +126,8 @@ final class ShardDays {
     static byte[] read(History history, int last) {
         byte[] question = LookUp.question(IntStream.rangeClosed(0, last).toArray(), KEYS);
         Scan scan = new Scan(last, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
-        Scan.Answer release = new ShardReleases(1 << 28).get(0, history, scan).scan(scan, Catalogue.EMPTY);
+        Scan.Answer release =
+                new ShardReleases(1 << 28, HASHER).get(0, history, scan).scan(scan, history, Catalogue.EMPTY);
         assertThat(release.rows()).isNotEmpty();
         return new ByteWriter()
                 .writeRaw(LookUp.answer(history, last, HASHER, new ByteReader(question)))

@@ -1,8 +1,10 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.estimate.Belief;
+import hushcount.privacy.estimate.TimingBias;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,12 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tree;
+import hushcount.privacy.estimate.Belief;
+import hushcount.privacy.estimate.TallyReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
 
     /** The smaller a group is against the noise, the closer it stays to everyone's trend. */
     static Trend of(Calibration calibration, TallyReader tallies, int minute, @Nullable Trend ofAll) {
-        int anchor = Estimator.anchor(minute);
+        int anchor = HalvesEstimator.anchor(minute);
         double varianceOfChange = square(calibration.stddevOfChange(0, anchor, minute) / calibration.scale(0));
         Belief usual = ofAll == null ? new Belief((double) (minute - anchor) / (anchor + 1), 0) : ofAll.growth;
         long before = tallies.counted(anchor);
@@ -57,20 +59,20 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
      * one glides from the earlier anchor's to the last one's, and yields to the present one only if that clearly differs.
      */
     private static double ratio(RuleVersions versions, TallyReader tallies, int minute, Belief prior) {
-        int anchor = Estimator.anchor(minute);
-        Belief earlier = tallies.through(Estimator.earlierAnchor(minute)).ratio();
+        int anchor = HalvesEstimator.anchor(minute);
+        Belief earlier = tallies.through(HalvesEstimator.earlierAnchor(minute)).ratio();
         Belief latest = tallies.through(anchor).ratio();
         Belief present = tallies.through(minute).ratio();
-        double from = Estimator.earlierAnchor(minute) == anchor ? prior.mean() : shrunk(earlier, prior);
+        double from = HalvesEstimator.earlierAnchor(minute) == anchor ? prior.mean() : shrunk(earlier, prior);
         double to = shrunk(latest, prior);
         double lag = lag(tallies, anchor, prior);
         if (versions.estimatesGlide()) {
-            lag = Estimator.glide(lag(tallies, Estimator.earlierAnchor(minute), prior), lag, minute);
+            lag = HalvesEstimator.glide(lag(tallies, HalvesEstimator.earlierAnchor(minute), prior), lag, minute);
         }
         Belief gliding = new Belief(Math.max(0, from + (to - from) * (minute - anchor) / Tree.ANCHOR_SPAN + lag), 0);
         double followed = gliding.given(new Belief(shrunk(present, prior), present.variance()), TALLY_SURPRISE)
                 .mean();
-        if (!versions.estimatesGlide() || Estimator.earlierAnchor(minute) == anchor) {
+        if (!versions.estimatesGlide() || HalvesEstimator.earlierAnchor(minute) == anchor) {
             return followed;
         }
         double gap = followed - gliding.mean();
@@ -79,7 +81,7 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
 
     /** The glide is a span behind. A clear rise up to an anchor is taken to go on, which makes up for that. */
     private static double lag(TallyReader tallies, int anchor, Belief prior) {
-        Belief earlier = tallies.through(Estimator.earlierAnchor(anchor)).ratio();
+        Belief earlier = tallies.through(HalvesEstimator.earlierAnchor(anchor)).ratio();
         Belief latest = tallies.through(anchor).ratio();
         Belief rise =
                 new Belief(shrunk(latest, prior) - shrunk(earlier, prior), earlier.variance() + latest.variance());

@@ -1,4 +1,4 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +7,9 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.SimulatedDay;
+import hushcount.privacy.estimate.Waypoints;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -30,10 +33,10 @@ class FirstEstimatorTest {
                 Fixtures.roughSeries(random, pace / 5, 7000), Fixtures.roughSeries(random, pace / 10, 7000)
             };
             long[] key = Fixtures.roughSeries(random, pace / 50, 200);
-            Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
+            Estimator ofAll = new HalvesEstimator(FIRST, 0, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
             Estimator ofGroup = ofAll.ofGroup((tier, minute) -> groups[tier][minute]);
             for (int minute = 0; minute < MINUTES; minute++) {
-                Waypoints before = Waypoints.of(minute, at -> key[at]);
+                Waypoints before = Waypoints.of(HalvesEstimator.waypointMinutes(minute), at -> key[at]);
                 hash = 31 * hash + ofAll.total(minute, before, key[minute]).value();
                 hash = 31 * hash + ofGroup.total(minute, before, key[minute]).value();
                 hash = 31 * hash

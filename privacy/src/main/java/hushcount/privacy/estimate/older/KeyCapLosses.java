@@ -1,4 +1,4 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
 
 import static hushcount.privacy.estimate.Belief.square;
 

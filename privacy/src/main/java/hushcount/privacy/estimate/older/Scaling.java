@@ -1,8 +1,10 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.older;
 
 import static hushcount.privacy.estimate.Belief.square;
 
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.TimingBias;
 
 /**
  * How counted events become raw ones over some minutes.
