@@ -28,6 +28,7 @@ final class Attack {
         List<byte[]> keys = new ArrayList<>(game.keysOf(0));
         int scored = keys.size();
         keys.addAll(game.delayKeys());
+        keys.addAll(game.ungroupedTallies());
         List<Reading> with = game.play(0, 1, _ -> true, keys);
         List<Reading> without = game.play(0, 1, _ -> false, keys);
         double[] squaredShifts = new double[keys.size()];

@@ -3,7 +3,9 @@ package hushcount.bench.audit;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Delays;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.Parameters;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,13 +23,43 @@ enum Bug {
     /** Keys are listed one standard deviation above the floor. */
     LOW_THRESHOLD,
     /** The accountant takes a listener to add one event to the {@link Delays}, however many points the caps allow. */
-    DELAYS_PRICED_FOR_ONE_EVENT;
+    DELAYS_PRICED_FOR_ONE_EVENT,
+    /** The accountant prices the tallies for their first five tiers, and forgets that of the filling events. */
+    FILLING_TIER_NOT_PRICED;
+
+    /** One listener's largest squared norm on the tallies: without the filling tier, and as the product prices it. */
+    private static final double FIVE_TIERS = 992;
+
+    private static final double PRICED_TIERS = 1024;
 
     /** The plan that analysts are told of. */
     Calibration stated(Calibration right) {
-        if (this != DELAYS_PRICED_FOR_ONE_EVENT) {
-            return right;
-        }
+        List<Double> scales = switch (this) {
+            case DELAYS_PRICED_FOR_ONE_EVENT -> withCheapDelays(right);
+            case FILLING_TIER_NOT_PRICED -> withCheapTallies(right);
+            default -> right.scales();
+        };
+        return new Calibration(
+                right.parameters(),
+                right.levelShares(),
+                right.z(),
+                right.anchorZ(),
+                scales,
+                right.floors(),
+                right.preferredKeys());
+    }
+
+    /** The main key's tallies, over everyone and by group, have the scales that follow the keys' own. */
+    private static List<Double> withCheapTallies(Calibration right) {
+        int first = right.parameters().keys().size();
+        Estimation estimation = right.parameters().estimation();
+        int end = first + (estimation.enabled() ? 1 : 0) + (estimation.by().isEmpty() ? 0 : 1);
+        List<Double> scales = new ArrayList<>(right.scales());
+        scales.subList(first, end).replaceAll(scale -> scale * Math.sqrt(FIVE_TIERS / PRICED_TIERS));
+        return scales;
+    }
+
+    private static List<Double> withCheapDelays(Calibration right) {
         Parameters parameters = right.parameters();
         Caps caps = parameters.caps();
         List<Double> ofOnePoint = Calibration.of(
@@ -35,17 +67,9 @@ enum Bug {
                 .scales();
         // The tallies' and the activity's scales do not depend on the points, so only the delays' change.
         int keys = parameters.keys().size();
-        List<Double> scales = Stream.concat(
+        return Stream.concat(
                         right.scales().stream().limit(keys), ofOnePoint.stream().skip(keys))
                 .toList();
-        return new Calibration(
-                parameters,
-                right.levelShares(),
-                right.z(),
-                right.anchorZ(),
-                scales,
-                right.floors(),
-                right.preferredKeys());
     }
 
     Calibration inLedger(Calibration right) {

@@ -4,6 +4,7 @@ import hushcount.bench.audit.Scenario.Play;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
@@ -68,7 +69,7 @@ final class Game {
                                 .toList()));
             }
         }
-        if (scenario.parameters().estimation().enabled()) {
+        if (!scenario.parameters().estimation().by().isEmpty()) {
             keys.addAll(
                     Tallies.keys(scenario.parameters(), 0, List.of("R" + trial), calibration.preferredKeys() != null));
         }
@@ -83,6 +84,12 @@ final class Game {
                         Stream.of(Delays.sampleKey(group)),
                         IntStream.range(0, Delays.CLASSES).mapToObj(delayClass -> Delays.classKey(group, delayClass))))
                 .toList();
+    }
+
+    /** The tallies over everyone, where there are none by group. All trials share them, so only a rehearsal reads them. */
+    List<byte[]> ungroupedTallies() {
+        Estimation estimation = scenario.parameters().estimation();
+        return estimation.enabled() && estimation.by().isEmpty() ? Tallies.keys(scenario.parameters(), 0, List.of()) : List.of();
     }
 
     /** Plays the day under the secret that the seed gives, and reads these keys. */

@@ -2,6 +2,7 @@ package hushcount.bench.audit;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -21,6 +22,8 @@ enum Scenario {
     SELF_SET(Parameters.DEFAULT, 0),
     /** All keys are preferred, so the target can reach the points that are kept back. */
     PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
+    /** Every counted event fills its key, so the target fills all six tiers of the tallies, which have half of the budget. */
+    FILLING(Parameters.DEFAULT.withCaps(new Caps(60, 1, 0)).withEstimation(new Estimation(0.5, List.of())), 0),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
     SPACED_WITH_ROLLUP(
             Parameters.of(

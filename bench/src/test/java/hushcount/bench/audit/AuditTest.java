@@ -47,6 +47,13 @@ class AuditTest {
         assertThat(defaults.attack(Bug.DELAYS_PRICED_FOR_ONE_EVENT).shift()).isGreaterThan(defaults.allowedShift());
     }
 
+    @Test
+    void aListenerWhoFillsAllSixTiersFitsTheBudgetOnlyIfTheSixthIsPriced() {
+        Audit filling = new Audit(Scenario.FILLING);
+        assertThat(filling.attack(Bug.NONE).shift()).isBetween(0.99 * filling.allowedShift(), filling.allowedShift());
+        assertThat(filling.attack(Bug.FILLING_TIER_NOT_PRICED).shift()).isGreaterThan(filling.allowedShift());
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"ONE_PLAY", "DEFAULTS"})
     void theWorstListenerSpendsTheDelaysShareAndNoMore(Scenario scenario) {

@@ -8,6 +8,8 @@ import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A plan from a sample against the same seeded day, simulated whole. */
 @Lengthy
@@ -21,14 +23,15 @@ class HeavyDayTest {
         assertThat(projected.ofEstimates().isTooWideToTell()).isTrue();
     }
 
-    @Test
-    void aSampleForecastsAHeavyAudienceOfASmallCatalogue() {
+    @ParameterizedTest
+    @CsvSource({"4, 0.2, 0.8", "12, 0.8, 0.95"})
+    void aSampleForecastsAHeavyAudienceOfASmallCatalogue(double epsilon, double leastUseful, double mostUseful) {
         Shape shape = new Shape(8000, 500, 0.5, 1, 600, 300, 2.5, 0, 0, Shape.Turns.NATURAL);
-        Forecast whole = whole(shape, 4);
-        Outlook projected = project(shape, 4);
+        Forecast whole = whole(shape, epsilon);
+        Outlook projected = project(shape, epsilon);
 
         assertThat(whole.cappedShare()).isGreaterThan(0.75);
-        assertThat(whole.usefulShare()).isBetween(0.2, 0.8);
+        assertThat(whole.usefulShare()).isBetween(leastUseful, mostUseful);
         assertWithinRanges(whole, projected);
         assertThat(projected.ofEstimates().isTooWideToTell()).isFalse();
         // The margin that an ordinary day is held to.

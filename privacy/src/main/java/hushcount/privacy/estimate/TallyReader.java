@@ -92,6 +92,11 @@ public final class TallyReader {
             return Math.max(0, capped) + deviations * Math.sqrt(noise * cappedNoiseFactor);
         }
 
+        /** The capped events, with the variance of both the noise and the sampling. */
+        public Belief refused() {
+            return new Belief(Math.max(0, capped), noise * cappedNoiseFactor + cappedChance);
+        }
+
         public double shareOfFew() {
             return cappedOfFew <= 0 ? 0 : cappedOfFew / Math.max(cappedOfFew, capped);
         }

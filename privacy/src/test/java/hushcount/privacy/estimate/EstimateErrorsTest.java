@@ -388,10 +388,12 @@ class EstimateErrorsTest {
         assertHold("a key of the second", read(days, day -> totals(day.playedOnly(13, 14, 0.003), 1410)));
     }
 
-    @Test
-    void theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease() {
-        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 60, 3e6, SAMPLE, draw, 0, 0)
-                .joinedBy(SimulatedDay.playedIn(Hours.between(1200, 1320), CALIBRATION, 96, 2e6, draw, 1)));
+    /** In the later draws, the activity explains half as many refusals again as there were before the fans came. */
+    @ParameterizedTest
+    @CsvSource({"0", "2900"})
+    void theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease(int later) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 60, 3e6, SAMPLE, later + draw, 0, 0)
+                .joinedBy(SimulatedDay.playedIn(Hours.between(1200, 1320), CALIBRATION, 96, 2e6, later + draw, 1)));
         List<Reading> changes = read(days, day -> {
             Track key = day.playedOnly(0, 24, BELOW_KEY_CAP);
             return minutes().filter(minute -> minute > 1260).mapToObj(minute -> key.between(minute - 180, minute));

@@ -22,12 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(ints = {3, 4})
 class SimulatedEstimatesTest {
-    private final int version;
     private final Calibration selfSet;
     private final Calibration fixed;
 
     SimulatedEstimatesTest(int version) {
-        this.version = version;
         Parameters parameters = Parameters.DEFAULT.withVersions(new RuleVersions(3, version));
         selfSet = Calibration.of(parameters);
         fixed = Calibration.of(parameters.withCaps(new Caps(120, 4, 0, Repeats.SPACED)));
@@ -95,9 +93,7 @@ class SimulatedEstimatesTest {
                     .as("from %d to %d", when[0], when[1])
                     .isBetween(estimate.low(Interval.ofRow(0, 0)), estimate.high());
             long noise = when[0] > 0 ? 0 : Math.round(Interval.Z_95 * Math.sqrt(estimate.variance()));
-            // With 200 listeners, the sample has only a few events of each span that version 4 scales by.
-            long times = version == 4 && listeners <= 200 ? 3 : 2;
-            assertThat(estimate.high()).isLessThan(times * key.raw() + noise);
+            assertThat(estimate.high()).isLessThan(2 * key.raw() + noise);
         }
     }
 

@@ -4,6 +4,7 @@ import static hushcount.privacy.estimate.Belief.square;
 import static hushcount.privacy.estimate.filter.Anchors.MIDNIGHT;
 
 import hushcount.privacy.Interval;
+import hushcount.privacy.estimate.Belief;
 import hushcount.privacy.estimate.TallyReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class DoubtReader {
      * the usual 1.96 many of those shown would be too low.
      */
     static final double RULED_OUT = 3;
+
+    /** The same for the most that a whole group can have lost. It needs less margin, since one key seldom loses all of that. */
+    private static final double ALL_ON_ONE_KEY = 2.33;
 
     /** An audience whose counted events may be mere noise is allowed this many times its estimates, which withholds them. */
     private static final double HIGHEST_CEILING = 40;
@@ -70,7 +74,7 @@ final class DoubtReader {
         double ratio = Traffic.ratioOf(pieces);
         // A running total's ratio glides, and so lags behind the day's.
         double ofDay = since == MIDNIGHT ? used / (1 - repeats.shareOfBots(minute)) : day.ratio();
-        double lowest = ofDay == 0 ? 1 : Math.clamp(lowestRatio(minute) / ofDay, 0, 1);
+        double lowest = ofDay == 0 ? 0 : Math.clamp(lowestRatio(minute) / ofDay, 0, 1);
         double highest = Math.max(1, (1 + day.highestRatio(Interval.Z_95)) / (1 + ofDay));
         if (since != MIDNIGHT && ratio > 0) {
             double events = Traffic.eventsOf(pieces);
@@ -97,10 +101,12 @@ final class DoubtReader {
         // Where repeats are common, counts stand still because their keys are full, and the refusals lie on those same
         // keys.
         boolean frozen = isFrozen(pieces, day) && !(losses.common() && since == MIDNIGHT);
+        Belief refused = tallies.between(since, minute).refused();
         return new Doubts(
                 lowest,
                 highest,
                 ceiling,
+                (1 + overflow) * tallies.events(refused.mean() + ALL_ON_ONE_KEY * refused.stddev()),
                 losses,
                 overflow >= MOST_OVERFLOW || frozen || (everyone == null ? this : everyone).isUnconfirmed(minute));
     }

@@ -14,9 +14,10 @@ import hushcount.privacy.estimate.TimingBias;
  * @param lowest the group's ratio may be this many times the one in use, which is at most 1
  * @param highest its raw events may be this many times what that ratio gives
  * @param ceiling the same if the audience plays as much as is not ruled out, which a small one's tallies hardly do
+ * @param mostLost the most events that the caps can have refused of the whole group
  * @param unbounded too few events were counted, or followed, to bound any key from above
  */
-record Doubts(double lowest, double highest, double ceiling, RepeatLosses repeats, boolean unbounded) {
+record Doubts(double lowest, double highest, double ceiling, double mostLost, RepeatLosses repeats, boolean unbounded) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 
@@ -47,25 +48,27 @@ record Doubts(double lowest, double highest, double ceiling, RepeatLosses repeat
                 + ratio * repeats.leftOut();
         double ownRepeats = repeats.ratioOfKey(before, now);
         double mostUp = Math.max(usualUp, (ceiling - 1) * (1 + ratio) + timing.up()) + ceiling * ownRepeats;
+        // Those doubts all stand for the same unmeasured refusals, and no key has lost more than its whole group.
+        double room = Math.max((ceiling - 1) * (1 + ratio), mostLost / Math.max(1, Math.abs(counted)) - ratio);
 
         double added = raw.mean() - direct.mean();
         double clearlyAdded = new Belief(0, 0)
                 .given(new Belief(added, direct.variance()), CLEAR)
                 .mean();
         long value = Math.round(raw.mean());
-        double chance = repeats.run() * ratio * Math.abs(raw.mean());
+        double chance = chance(ratio, Math.abs(counted));
         double variance = raw.variance() + chance;
         // Keys that show no sign of having been played must not widen a sum, unless the whole day is in doubt.
         double sign = square(Math.max(0, direct.mean()));
         double played = Math.clamp(2 * (ceiling - 1), sign == 0 ? 0 : sign / (sign + direct.variance()), 1);
         var upperEnd = new Estimate.UpperEnd(
                 Math.max(square(ceiling), 1 + played * (square(latestDoubt) - 1)) * raw.variance() + chance,
-                counted * mostUp);
+                counted * Math.min(room, mostUp));
         return new Estimate(
                 value,
                 variance,
                 counted * down + (clearlyAdded * counted > 0 ? clearlyAdded : 0),
-                counted * (usualUp + ownRepeats),
+                counted * Math.min(room, usualUp + ownRepeats),
                 upperEnd,
                 new TimingBias(added, 0, -added, raw.mean()).rounded(),
                 1 - kept,
@@ -73,5 +76,14 @@ record Doubts(double lowest, double highest, double ceiling, RepeatLosses repeat
                 unbounded || repeats.mayHideOn(now),
                 Estimate.mayBeFarOff(value, variance, counted * likelyDown, upperEnd),
                 true);
+    }
+
+    /**
+     * The variance of a key's refused events around the ratio times its counted ones, even if the ratio is right. Both come in runs
+     * from one listener. The fewer events are kept, the shorter are the runs of the counted ones.
+     */
+    private double chance(double ratio, double counted) {
+        double countedRun = 1 + (repeats.run() - 1) / (1 + ratio);
+        return ratio * counted * (ratio * countedRun + repeats.run());
     }
 }

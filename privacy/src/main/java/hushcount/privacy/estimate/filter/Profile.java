@@ -2,6 +2,7 @@ package hushcount.privacy.estimate.filter;
 
 import static hushcount.privacy.estimate.Belief.square;
 
+import hushcount.privacy.Interval;
 import java.util.List;
 
 /** What each piece of a period is scaled up by in one group, and how wrong that may be for a key that was played just then. */
@@ -44,7 +45,7 @@ final class Profile {
             down[i] = Math.min(
                     ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
             up[i] = hypot(
-                    Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]) + unmeasured[i], within);
+                    Math.max(0, pieces.get(i).highestRatio(Interval.Z_95) - ratios[i]) + unmeasured[i], within);
         }
     }
 

@@ -86,7 +86,7 @@ final class RepeatReader {
         return new RepeatLosses(
                 caps.perKey() * counted(minute) / eventsEach(minute),
                 tallies.events(period.mostCapped(DoubtReader.RULED_OUT) - Math.max(0, forPoints)),
-                Math.max(0, doubted - bots) / (1 - bots),
+                Math.max(0, 1 - (1 - doubted) * borneOut(since) - bots) / (1 - bots),
                 common ? 0 : Math.max(0, suspected - bots) / (1 - bots),
                 bots / (1 - bots),
                 (common ? period.shareOfFew() : suspected) * ratio / (1 + ratio),
@@ -124,6 +124,15 @@ final class RepeatReader {
         double refused = refused(minute) - refused(since);
         double forPoints = refusedForPoints(minute) - refusedForPoints(since);
         return refused <= 0 ? 0 : Math.clamp(1 - forPoints / refused, 0, 1);
+    }
+
+    /** The share of what the activity explained by this minute that was in fact refused. It is trusted no further from then on. */
+    private double borneOut(int minute) {
+        if (everyone != null) {
+            return everyone.borneOut(minute);
+        }
+        int anchor = Anchors.through(minute);
+        return refusedForPoints(anchor) > refused(anchor) ? refused(anchor) / refusedForPoints(anchor) : 1;
     }
 
     private double refused(int minute) {

@@ -4,6 +4,7 @@ import static hushcount.privacy.Tree.ANCHOR_SPAN;
 import static hushcount.privacy.estimate.Belief.square;
 import static hushcount.privacy.estimate.filter.Anchors.MIDNIGHT;
 
+import hushcount.privacy.Interval;
 import hushcount.privacy.estimate.Belief;
 import hushcount.privacy.estimate.TallyReader;
 import java.util.ArrayList;
@@ -85,7 +86,18 @@ final class TrafficReader {
         kept = new Belief(most, kept.variance() + square(kept.mean() - most));
         TallyReader.Sample sample = tallies.through(minute);
         Belief events = eventsOf(sample);
-        return new Traffic(events.within(1, Double.POSITIVE_INFINITY), keptShare(kept, sample, SURPRISE));
+        Belief measured = keptShare(kept, sample, SURPRISE);
+        return new Traffic(atLeastCounted(events, sample, 1), most == 1 ? unlessNoise(measured, sample) : measured);
+    }
+
+    /** Where nothing else speaks of refusals, the caps may well refuse none. Tallies that noise can explain then add nothing. */
+    private static Belief unlessNoise(Belief kept, TallyReader.Sample sample) {
+        Belief refused = new Belief(sample.refused().mean(), sample.noise() * sample.cappedNoiseFactor());
+        double believed = refused.mean() == 0
+                ? 0
+                : new Belief(0, 0).given(refused, Interval.Z_95).mean() / refused.mean();
+        double mean = 1 - believed * (1 - kept.mean());
+        return new Belief(mean, kept.variance() + square(mean - kept.mean()));
     }
 
     /** For each span of the day so far. The last may be a part of one. */
@@ -111,15 +123,32 @@ final class TrafficReader {
         TallyReader.Sample sample = tallies.between(anchor, minute);
         Belief events = ended.isEmpty()
                 ? whole(minute).events()
-                : expectedSince(anchor, minute)
-                        .given(eventsOf(sample), PRESENT_SURPRISE)
-                        .within(Scales.LEAST_COUNTED, Double.POSITIVE_INFINITY);
+                : atLeastCounted(expectedSince(anchor, minute).given(eventsOf(sample), PRESENT_SURPRISE), sample, Scales.LEAST_COUNTED);
         Belief usual = loosened(keptSince(anchor, minute), NEAR_SPREAD);
+        // Where the counted events have stopped, the listeners are taken to have stopped too, unless clearly more were refused.
+        double mostCounted = counted(sample, PRESENT_SURPRISE);
+        double usuallyRefused = (1 - usual.mean()) * events.mean();
+        double moreRefused = clearlyMoreRefused(sample, usuallyRefused);
+        double mostEvents = mostCounted + usuallyRefused + moreRefused;
         // A fresh share every minute would make large keys jump, so it is followed only if it clearly differs.
-        double kept =
-                keptShare(new Belief(usual.mean(), 0), sample, PRESENT_SURPRISE).mean();
+        double kept = Math.max(
+                keptShare(new Belief(usual.mean(), 0), sample, PRESENT_SURPRISE).mean(),
+                moreRefused > 0 ? 0 : Math.min(usual.mean(), mostCounted / mostEvents));
         Belief best = keptShare(usual, sample, SURPRISE);
-        return new Traffic(events, new Belief(kept, best.variance() + square(best.mean() - kept)));
+        return new Traffic(events.within(0, mostEvents), new Belief(kept, best.variance() + square(best.mean() - kept)));
+    }
+
+    /** How many more events than expected may have been refused; 0 unless the sample clearly has more. */
+    private double clearlyMoreRefused(TallyReader.Sample sample, double expected) {
+        double more = tallies.events(sample.refused().mean()) - expected;
+        double margin = PRESENT_SURPRISE * tallies.events(sample.refused().stddev());
+        return more > margin ? more + margin : 0;
+    }
+
+    /** A sample's counted events, moved by so many standard deviations. */
+    private double counted(TallyReader.Sample sample, double deviations) {
+        double counted = Math.max(1, sample.counted());
+        return tallies.events(counted + deviations * Math.sqrt(sample.noise() + counted));
     }
 
     private Belief expectedSince(int anchor, int minute) {
@@ -225,11 +254,15 @@ final class TrafficReader {
     /** Of some of a whole's minutes, which are expected to have this part of its events. */
     private Belief eventsOf(Traffic whole, double part, TallyReader.Sample sample) {
         double all = whole.events().mean();
-        return new Belief(
+        Belief expected = new Belief(
                         part * all,
-                        square(part) * whole.events().variance() + square(PACE_SPREAD * part * (1 - part) * all))
-                .given(eventsOf(sample), SURPRISE)
-                .within(1, Double.POSITIVE_INFINITY);
+                        square(part) * whole.events().variance() + square(PACE_SPREAD * part * (1 - part) * all));
+        return atLeastCounted(expected.given(eventsOf(sample), SURPRISE), sample, 1);
+    }
+
+    /** Under few points, the noise of the refused events can hide from the sum a burst that the counted ones show clearly. */
+    private Belief atLeastCounted(Belief events, TallyReader.Sample sample, double least) {
+        return events.within(Math.max(least, counted(sample, -PRESENT_SURPRISE)), Double.POSITIVE_INFINITY);
     }
 
     /** Of some of a whole's minutes, which are expected to have so many times its ratio. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Tallies;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
@@ -94,6 +96,21 @@ class SpanEstimatorTest {
             assertThat(total(flooded, minute, played(0, 640)).value())
                     .as("at %d", minute)
                     .isCloseTo(800_000, withinPercentage(3));
+        }
+    }
+
+    /** Under 10 points the refusals' tallies have 16 times the noise of the counted events. Here it is one standard deviation. */
+    @Test
+    void aBurstOfWhichNothingIsRefusedIsReadAsItsCount() {
+        Calibration fewPoints = Calibration.of(Parameters.DEFAULT.withCaps(new Caps(10, 4, 0)));
+        long noise = Math.round(fewPoints.stddev(Tallies.ALL_CAPPED, 863));
+        long burst = 128 * noise;
+        Estimator estimator =
+                everyone(fewPoints, (tier, minute) -> tier == 0 && minute >= 839 ? burst : tier == 1 && minute > 863 ? noise : 0);
+        for (int minute = 839; minute < MINUTES; minute++) {
+            Estimate estimate = total(estimator, minute, at -> at >= 839 ? burst : 0);
+            assertThat(estimate.withheld()).as("at %d", minute).isFalse();
+            assertThat(estimate.value()).as("at %d", minute).isCloseTo(burst, withinPercentage(1));
         }
     }
 

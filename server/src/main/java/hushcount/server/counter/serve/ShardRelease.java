@@ -22,6 +22,12 @@ import java.util.function.IntPredicate;
 
 /** One shard's listed keys of one key index at one minute, in order, with their published counts. It never changes. */
 final class ShardRelease {
+    /**
+     * So many rows below a ranking's last have their waypoints looked up with it. Noise swaps close ranks every minute, and each
+     * newcomer would otherwise cost a pass over the whole day's runs.
+     */
+    private static final int RUNNERS_UP = 32;
+
     private final Plan plan;
     private final Salts salts;
     private final byte[] keys;
@@ -67,7 +73,8 @@ final class ShardRelease {
                 row -> scan.filter().matches(keys, starts[row], starts[row + 1] - starts[row], catalogue);
         List<Row> rows = scan.largestFirst() ? largest(scan, matches) : following(scan, matches);
         int size = scan.rowsThatFit(rows);
-        return new Scan.Answer(completed(rows.subList(0, size), scan, history), size < rows.size());
+        List<Row> completed = completed(rows.subList(0, Math.min(rows.size(), size + RUNNERS_UP)), scan, history);
+        return new Scan.Answer(completed.subList(0, size), size < rows.size());
     }
 
     /** The waypoints spare the asker a second round of questions, for the estimates. */
@@ -110,16 +117,17 @@ final class ShardRelease {
         return rows;
     }
 
+    /** With the runners-up. */
     private List<Row> largest(Scan scan, IntPredicate matches) {
         Row after = scan.after();
         PriorityQueue<Row> best = new PriorityQueue<>(Row.LARGEST_FIRST.reversed());
         for (int i = 0; i < counts.length; i++) {
             // Keys rise, so a tie with the worst row that is kept loses.
-            boolean goodEnough = best.size() <= scan.limit()
+            boolean goodEnough = best.size() - RUNNERS_UP < scan.limit()
                     || counts[i] - earlier(i) > best.element().rise();
             if (goodEnough && matches.test(i) && (after == null || Row.LARGEST_FIRST.compare(row(i), after) > 0)) {
                 best.add(row(i));
-                if (best.size() > scan.limit() + 1) {
+                if (best.size() - RUNNERS_UP > scan.limit()) {
                     best.remove();
                 }
             }

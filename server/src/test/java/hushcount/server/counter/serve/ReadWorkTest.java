@@ -105,7 +105,7 @@ class ReadWorkTest {
             }
             assertThat(runsRead(day.history(), history -> {
                         ShardReleases warm = new ShardReleases(1 << 28, HASHER);
-                        scan(warm, day.history(), download(LAST - 1));
+                        scan(warm, day.history(), top(LAST - 1));
                         scan(warm, history, top(LAST));
                     }))
                     .isEqualTo(day.history().through(LAST, Kind.RUN).size() - 2);
