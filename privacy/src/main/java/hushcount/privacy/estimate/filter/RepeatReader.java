@@ -132,7 +132,9 @@ final class RepeatReader {
             return everyone.borneOut(minute);
         }
         int anchor = Anchors.through(minute);
-        return refusedForPoints(anchor) > refused(anchor) ? refused(anchor) / refusedForPoints(anchor) : 1;
+        double explained = refusedForPoints(anchor);
+        double surelyRefused = (1 - EXPLAINED_MARGIN) * refused(anchor);
+        return explained > surelyRefused ? surelyRefused / explained : 1;
     }
 
     private double refused(int minute) {
