@@ -383,9 +383,8 @@ The author of the change wrote this, and [a second reader](#a-second-reading-for
 | Test | Change |
 |---|---|
 | `EstimateErrorsTest` | It runs under version 4, with no case expected to fail. `aKeyThatAFewBotsLoopIsFlagged` is deleted: no estimator can pass it ([A14](bugs/A14.md)). |
-| `EstimatorTest` | Its arithmetic is `HalvesEstimatorTest`, under version 3. Its simulated days are `SimulatedEstimatesTest`, under versions 3 and 4. **Looser for version 4:** with 200 listeners, an upper end may be three times the raw count, not twice. |
-| `HeavyDayTest`, the small catalogue | **Its epsilon is 4, not 12.** The useful share had risen to 90%, past the 80% under which the case means to compare forecasts. Its limits are the same. |
-| `ReadWorkTest`, later releases | **Looser.** A download warms the cache where a top did, since a key's earlier counts are now kept only once its row has been sent. |
+| `EstimatorTest` | Its arithmetic is `HalvesEstimatorTest`, under version 3. Its simulated days are `SimulatedEstimatesTest`, under versions 3 and 4. |
+| `HeavyDayTest`, the small catalogue | At its epsilon of 12, **the whole day's useful share must now be 80% to 95%, not 20% to 80%,** since the estimator raised it to 90%. That range only describes the day. The limits on the forecast are the same. A new case at an epsilon of 4 has the old range. |
 | `RegionByRegionTest.itErrsByNoMoreThanTwoFifths` | It is no longer expected to fail. |
 | `TallyRuleTest`, `NeighboursTest` | They allow for the sixth tier. |
 
@@ -400,9 +399,9 @@ A model that had written none of it read every change to an existing test, simul
 |---|---|
 | `CalibrationTest` | It had stopped holding the newest rules' noise and thresholds against the independent model. That is **restored**, with the keys' 99.6% of the budget. |
 | `OpenPipeTest`, a stray quote | Nothing checked any more that the rows after it are all read without `--one-line-rows`. That is **restored** in `PausedPipeTest`. It stays **weaker** on time: they wait for 4 KiB, where they waited for 5 s. |
-| `SimulatedEstimatesTest`, 200 listeners | **Weaker** for version 4, whose interval is wider there. It must still hold the raw count. `EstimatorTest`'s other cases all remain, but those of arithmetic pin only version 3. |
-| `ReadWorkTest`, later releases | **Weaker:** nothing now demands that a top which follows a top skips the earlier spans. The case that guards privacy is the same. |
-| `HeavyDayTest`, the small catalogue | Another workload, with the same limits. The forecast at an epsilon of 12 is no longer checked. |
+| `SimulatedEstimatesTest`, 200 listeners | It had become weaker for version 4, and is **restored**. `EstimatorTest`'s other cases all remain, but those of arithmetic pin only version 3. |
+| `ReadWorkTest`, later releases | It had stopped demanding that a top which follows a top skips the earlier spans. That is **restored**: a ranking now also keeps the earlier counts of 32 runners-up. |
+| `HeavyDayTest`, the small catalogue | The forecast at an epsilon of 12 was no longer checked. That is **restored**. |
 | `aKeyThatAFewBotsLoopIsFlagged` | Deleted. It was expected to fail, so no check is lost, and the README states the limit. The bug was not fixed. |
 | `MissedDeadlineTest` | Deleted, and it too was expected to fail. `TokenLimitsTest` checks a calculation from measured times, not the padding. |
 | `TWO_COPIES_LOST` | **Narrower,** and changed twice after a seed failed. The old one was wrong, since it demanded recovery from three lost copies. A node stays a preferred victim even once its damage is mended, so fewer survivors have ever been damaged. |

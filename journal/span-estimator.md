@@ -51,9 +51,27 @@ Halving the fit's allowed drift, or fitting keys from 3 standard deviations on a
 - **Keeping a key's earlier counts by its ordinal** gave rows another key's counts once their day was archived, since an archive renumbers. A model that had not written it found that before it was merged. They are now kept by key, and only with their noise.
 - **Sampling the filling events at every third mark** reached all listeners, but its noise hid the repeats of two million.
 
+## Its withdrawal and return
+
+It was taken out once, because it failed `OfflineIT`'s plan test. That has ten keys which everyone plays once, each within one minute, under caps that refuse nothing. The counts are exact to a tenth of a percent, yet the useful share was 96.9%.
+Under 10 points the refusals' tallies have 16 times the noise of the counted events, and the estimator made too much of that noise.
+
+| Flaw | Fix | Useful share of that day without `plan`'s smoothing, on twelve draws of the noise |
+|---|---|---|
+| As withdrawn | | 77% to 95% |
+| Three doubts were added that all stand for the same unmeasured refusals. And a burst went unseen, since it was sought in the noisy sum of the tallies. | No key has lost more than its whole group. A period has at least the events that were surely counted. | 92% to 100% |
+| Noise was taken for refusals, and put on the latest spans, where it raised keys by a tenth. | Where the activity explains no refusals, tallies within their noise add none. | 96% to 100%, as version 3 gives |
+| When the counted events stopped, 2.6 deviations of noise read as "everyone plays on, and all is refused". A key jumped by a third for a minute. | Listeners are taken to have stopped, unless clearly more were refused. | The same |
+
+Its intervals had also been widened on the draws that test them. Fresh draws showed that [A79](bugs/A79.md) was not cured: 12% to 24% of the changes missed. The activity can explain half as many refusals again as there are, so a period now trusts it only as far as
+the earlier hours bore it out. On 200 further draws, 2.5% missed.
+
+With 200 listeners its upper ends had reached three times the raw count. The chance variation took counted events to come in runs even where one in 40 is kept, and each span's doubt was taken at 3 deviations. Both are mended.
+
 ## What is left
 
 - **A small `tidewell` audience's second day is worse,** by 4% of its useful share, and by 7% on seed 1 with 60 million events. Leaving the bots' refusals in changes nothing there. The cause is not known, and 40 million listeners have not been simulated.
 - The intervals hold about 99% of the totals, so they are wider than they need be on generated days. The allowance for differences between keys is that of version 3.
 - With 15,000 listeners of 400 events, the sparse tiers are lost in their noise, and values are about a quarter too low, within their intervals.
-- `EstimateErrorsTest`'s draws were not quite held out. Three of its cases failed at first, all with small audiences of heavy listeners, and the intervals were widened until they passed.
+- `EstimateErrorsTest`'s own draws are not held out. On two fresh sets of 24 draws, 4 and 3 of its 95 cases failed. One was A79, before its last change. Four were 1 to 6 readings of small, heavy audiences, nearly all of whose readings are null.
+  The others were single values: a sum of 100 small night keys at 0.3 of its raw count, and a key 22% too high where everyone repeats a favourite.

@@ -6,6 +6,6 @@
 
 **Cause.** A change allowed that the refusals of `per_key` lie on other keys, but took their share of the whole day for their share of its period.
 
-**Fix.** New days use [version 4 of the estimator](../span-estimator.md), which compares a period's own refusals with what the want of points explains in it. Days that version 3 published keep their figures.
+**Fix.** New days use [version 4 of the estimator](../span-estimator.md), which compares a period's own refusals with what the want of points explains in it, as far as the day has borne that out before. Days that version 3 published keep their figures.
 
 **Test.** `EstimateErrorsTest.theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease`, which fails under version 3.

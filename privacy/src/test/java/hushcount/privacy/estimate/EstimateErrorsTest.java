@@ -27,7 +27,7 @@ class EstimateErrorsTest {
     private static final String UNFLAGGED = "an estimate that is not flagged";
     private static final int LAST = MINUTES - 1;
 
-    /** The estimator was fitted on draws below the first, but for a last few widenings of its intervals. */
+    /** These draws are not held out. journal/span-estimator.md has the figures of fresh ones. */
     private static final int FIRST_DRAW = 100;
 
     private static final int DRAWS = 12;
