@@ -89,6 +89,9 @@ public final class SampleAudit {
         if (!counted) {
             return tier == rule.tierOfCapped(talliedBefore, id);
         }
-        return tier == rule.tierOfCounted(talliedBefore, id, CapRule.spent(capState), listenerHash);
+        int sampled = rule.tierOfCounted(talliedBefore, id, CapRule.spent(capState), listenerHash);
+        return tier == TallyRule.FILLING_TIER
+                ? sampled != TallyRule.NO_TIER && rule.samplesFilling(CapRule.spent(capState))
+                : tier == sampled;
     }
 }
