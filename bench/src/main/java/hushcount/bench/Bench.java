@@ -10,11 +10,13 @@ import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.faults.UpgradeBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
+import hushcount.bench.fleet.RecoveryBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
+import hushcount.bench.ledger.JudgingOnceBenchmark;
+import hushcount.bench.ledger.OpeningBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
-import hushcount.bench.slots.SlotsBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -43,16 +45,16 @@ import picocli.CommandLine.ScopeType;
             InterfacesBenchmark.class,
             JudgingOnceBenchmark.class,
             LedgerBenchmark.class,
-            LedgerFilesBenchmark.class,
             ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
             ControllerBenchmark.class,
+            RecoveryBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
             SimulateBenchmark.class,
-            SlotsBenchmark.class,
+            OpeningBenchmark.class,
             TallyCheck.class,
             UpgradeBenchmark.class,
         })

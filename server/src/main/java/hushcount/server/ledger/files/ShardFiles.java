@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One copy's files for one ledger shard, which hold every committed effect of the days that are kept.
@@ -75,6 +76,12 @@ public final class ShardFiles implements AutoCloseable {
             files.add(new StoredDay(linked.get(), day.getValue().restore(snapshot, linked.get())));
         }
         return files;
+    }
+
+    /** Whether it is a run, an image or a file of ids, whose name is random and whose blocks are checked as they are read. */
+    public static boolean isStoredFile(Path file) {
+        return Stream.of(StoredFile.Kind.values())
+                .anyMatch(kind -> file.toString().endsWith(kind.ending()));
     }
 
     /** Copies the effects, which must be committed and of this shard's listeners. Those of an erased day are dropped. */
@@ -194,6 +201,11 @@ public final class ShardFiles implements AutoCloseable {
     /** The effects that are in runs, and not yet in images. */
     public long tailBytes() {
         return sum(day -> day.layout().tailBytes());
+    }
+
+    /** The part of {@link #tailBytes} that checkpoints should have taken in by now. It is about 0 while they keep up. */
+    public long overdueBytes() {
+        return sum(day -> day.layout().overdueBytes(limits));
     }
 
     /** Without the files that only a snapshot still holds. */

@@ -1,6 +1,8 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.wire.HashRange;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Applies effects to a slot in blocks, and fetches each block's cache lines together. It searches no list of plays. */
 final class Replayer {
@@ -34,20 +36,24 @@ final class Replayer {
         guesses = new int[block];
     }
 
-    /** Returns how many of the effects were in the slot's range. */
-    int replay() {
-        int replayed = 0;
+    /** See {@link Slot#replay(Effects, int[], int)}. */
+    void replay(int @Nullable [] owners, int offset) {
+        if (owners != null) {
+            Arrays.fill(owners, offset, offset + effects.count(), Listeners.ABSENT);
+        }
         for (int from = 0; from < effects.count(); from += BLOCK) {
             select(from, Math.min(effects.count(), from + BLOCK));
-            fetchFiltersAndIndexes();
-            rememberIds();
+            region.makeRoomForIds(count);
+            listIndexes();
+            region.filter.addAll(idHashes, count, lines);
             if (!slot.hasOnlyIds()) {
                 fetchHeads();
                 applyAll();
+                for (int at = 0; owners != null && at < count; at++) {
+                    owners[offset + places[at]] = guesses[at];
+                }
             }
-            replayed += count;
         }
-        return replayed;
     }
 
     private void select(int from, int to) {
@@ -62,17 +68,9 @@ final class Replayer {
         }
     }
 
-    private void fetchFiltersAndIndexes() {
+    private void listIndexes() {
         for (int at = 0; at < count; at++) {
-            lines.add(IdFilter.line(region, idHashes[at]));
             lines.add(region.listenerIndex.home(indexHashes[at]));
-        }
-        lines.fetch();
-    }
-
-    private void rememberIds() {
-        for (int at = 0; at < count; at++) {
-            IdFilter.add(IdFilter.line(region, idHashes[at]), idHashes[at]);
         }
     }
 
@@ -84,16 +82,19 @@ final class Replayer {
         lines.fetch();
     }
 
+    /** Afterwards the guesses are right. */
     private void applyAll() {
         for (int at = 0; at < count; at++) {
             int effect = places[at];
             long hash = effects.listenerHash(effect);
             int tag = effects.listenerTag(effect);
+            int found = Listeners.find(region, hash, tag, guesses[at]);
+            guesses[at] = found == Listeners.ABSENT ? region.listeners : found;
             for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
                 plays[keyIndex] = effects.play(effect, keyIndex);
                 capStates[keyIndex] = effects.capState(effect, keyIndex);
             }
-            int samples = slot.apply(Listeners.find(region, hash, tag, guesses[at]), hash, tag, plays, capStates);
+            int samples = slot.apply(found, hash, tag, plays, capStates);
             slot.hasWrongSamples |= samples != effects.samples(effect);
         }
     }

@@ -6,6 +6,7 @@ import hushcount.server.store.HugePages;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,25 +24,22 @@ public final class Slot implements AutoCloseable {
     private final Calibration calibration;
     private final SampleAudit sampleAudit;
     private final HashRange range;
-    private final long idCapacity;
     private @Nullable Region region;
-    private long ids;
     private boolean onlyIds;
 
-    private Slot(Calibration calibration, Precision[] precisions, HashRange range, long idCapacity, Region region) {
+    private Slot(Calibration calibration, Precision[] precisions, HashRange range, Region region) {
         this.calibration = calibration;
         this.precisions = precisions;
         this.sampleAudit = new SampleAudit(calibration);
         this.range = range;
-        this.idCapacity = idCapacity;
         this.region = region;
     }
 
-    /** A slot whose filter has room for so many ids. With more, it takes ever more new ones for known. */
+    /** A slot whose filter has room for so many ids. With more, it grows, and is slower. */
     public static Slot empty(Calibration calibration, HashRange range, long expectedIds) {
         Precision[] precisions = Precision.of(calibration.parameters());
-        int filterLines = IdFilter.linesFor(calibration.parameters(), expectedIds);
-        return new Slot(calibration, precisions, range, expectedIds, Region.empty(precisions.length, filterLines, 0));
+        IdFilter filter = IdFilter.sizedFor(calibration.parameters(), expectedIds);
+        return new Slot(calibration, precisions, range, Region.empty(precisions.length, filter, 0));
     }
 
     /** Opens what {@link #image} gave for a slot of the same day. */
@@ -52,9 +50,7 @@ public final class Slot implements AutoCloseable {
             MemorySegment image = pages.memory().asSlice(0, imageBytes);
             from.fill(image);
             ImageHeader header = ImageHeader.readFrom(image, precisions.length);
-            Slot slot = new Slot(
-                    calibration, precisions, header.range(), header.idCapacity(), header.regionIn(pages, imageBytes));
-            slot.ids = header.ids();
+            Slot slot = new Slot(calibration, precisions, header.range(), header.regionIn(pages, imageBytes));
             slot.onlyIds = header.onlyIds();
             return slot;
         } catch (IOException | RuntimeException e) {
@@ -65,7 +61,7 @@ public final class Slot implements AutoCloseable {
 
     /** The slot's own memory. It must not be read after the slot has changed or closed. */
     public MemorySegment image() {
-        ImageHeader.of(region(), range, ids, idCapacity, onlyIds).writeTo(region().used());
+        ImageHeader.of(region(), range, onlyIds).writeTo(region().used());
         return region().used();
     }
 
@@ -82,46 +78,60 @@ public final class Slot implements AutoCloseable {
         return region().listeners;
     }
 
-    /** How many ids have been put into the filter. */
-    public long ids() {
-        return ids;
+    /** The hash of a listener whose number {@link #replay(Effects, int[], int)} has given. */
+    public long listenerHash(int listener) {
+        return Head.hash(region().head(Objects.checkIndex(listener, listeners())));
+    }
+
+    public int listenerTag(int listener) {
+        return Head.tag(region().head(Objects.checkIndex(listener, listeners())));
     }
 
     public long idCapacity() {
-        return idCapacity;
+        return region().filter.capacity;
+    }
+
+    /** Whether the filter has not grown, and would take so many more ids without growing. */
+    public boolean hasRoomForIds(long count) {
+        return region().filter.layers == 1 && region().filter.room >= count;
     }
 
     /** False only if no effect had this listener and id. It spares a read of the files, and must not decide a verdict. */
     public boolean mayHaveId(long listenerHash, long id) {
-        long hash = IdFilter.hash(listenerHash, id);
-        return IdFilter.mayHave(IdFilter.line(region(), hash), hash);
+        return region().filter.mayHave(IdFilter.hash(listenerHash, id));
     }
 
     /** Puts an id into the filter, to refill it after {@link #repack}. */
     public void rememberId(long listenerHash, long id) {
-        long hash = IdFilter.hash(listenerHash, id);
-        IdFilter.add(IdFilter.line(region(), hash), hash);
-        ids++;
+        region().makeRoomForIds(1);
+        region().filter.add(IdFilter.hash(listenerHash, id));
     }
 
     /** The same for the first ids of an array, and faster, since their cache lines are fetched together. A few hundred are best. */
     public void rememberIds(long[] listenerHashes, long[] newIds, int count) {
-        Lines lines = new Lines(count);
+        long[] hashes = new long[count];
         for (int at = 0; at < count; at++) {
-            lines.add(IdFilter.line(region(), IdFilter.hash(listenerHashes[at], newIds[at])));
+            hashes[at] = IdFilter.hash(listenerHashes[at], newIds[at]);
         }
-        lines.fetch();
-        for (int at = 0; at < count; at++) {
-            rememberId(listenerHashes[at], newIds[at]);
-        }
+        region().makeRoomForIds(count);
+        region().filter.addAll(hashes, count, new Lines(count));
     }
 
     /** Applies effects in their order, and skips those of listeners outside its range. */
     public void replay(Effects effects) {
+        replay(effects, null, 0);
+    }
+
+    /**
+     * The same, and tells whose each effect was.
+     *
+     * @param owners gets each effect's listener from the offset on, as a number below {@link #listeners}, or -1 if it was skipped
+     */
+    public void replay(Effects effects, int @Nullable [] owners, int offset) {
         if (effects.size() != new EffectLayout(precisions.length).size()) {
             throw new IllegalArgumentException("effects of " + effects.size() + " bytes are not of this slot's day");
         }
-        ids += new Replayer(this, effects).replay();
+        new Replayer(this, effects).replay(owners, offset);
     }
 
     /**
@@ -176,20 +186,21 @@ public final class Slot implements AutoCloseable {
         if (!range.contains(part.first()) || !range.contains(part.last())) {
             throw new IllegalArgumentException(part + " is not within " + range);
         }
-        int filterLines = IdFilter.linesFor(calibration.parameters(), newIdCapacity);
-        boolean keepsFilter = newIdCapacity == idCapacity;
+        boolean keepsFilter = newIdCapacity == idCapacity();
         Region packed = new Repacker(calibration, precisions, region(), part)
-                .repack(keepsFilter ? region().filterLines : filterLines);
+                .repack(
+                        keepsFilter
+                                ? region().filter.copy()
+                                : IdFilter.sizedFor(calibration.parameters(), newIdCapacity));
         if (hasWrongSamples) {
             packed.close();
             throw new AuditException(
                     "the ledger's log has an event that does not follow from its listener's last cap state");
         }
-        Slot slot = new Slot(calibration, precisions, part, newIdCapacity, packed);
+        Slot slot = new Slot(calibration, precisions, part, packed);
         slot.onlyIds = onlyIds;
         if (keepsFilter) {
             copyFilterTo(packed);
-            slot.ids = ids;
         }
         return slot;
     }
@@ -197,7 +208,7 @@ public final class Slot implements AutoCloseable {
     /** Frees all but the filter, once the day takes no more events. Replaying then only adds ids, and audits nothing. */
     public void keepOnlyIds() {
         if (!onlyIds) {
-            Region bare = Region.empty(precisions.length, region().filterLines, 0);
+            Region bare = Region.empty(precisions.length, region().filter.copy(), 0);
             copyFilterTo(bare);
             region().close();
             region = bare;
@@ -206,7 +217,7 @@ public final class Slot implements AutoCloseable {
     }
 
     private void copyFilterTo(Region other) {
-        Memory.copy(region().filter, other.filter, (long) Memory.LINE_BYTES * other.filterLines);
+        Memory.copy(region().filter.start(), other.filter.start(), other.filter.bytes());
     }
 
     boolean hasOnlyIds() {
