@@ -89,7 +89,9 @@ final class Game {
     /** The tallies over everyone, where there are none by group. All trials share them, so only a rehearsal reads them. */
     List<byte[]> ungroupedTallies() {
         Estimation estimation = scenario.parameters().estimation();
-        return estimation.enabled() && estimation.by().isEmpty() ? Tallies.keys(scenario.parameters(), 0, List.of()) : List.of();
+        return estimation.enabled() && estimation.by().isEmpty()
+                ? Tallies.keys(scenario.parameters(), 0, List.of())
+                : List.of();
     }
 
     /** Plays the day under the secret that the seed gives, and reads these keys. */

@@ -44,8 +44,7 @@ final class Profile {
             double within = WAY_TO_NEIGHBOUR * Math.max(stepTo(pieces, i, i - 1), stepTo(pieces, i, i + 1));
             down[i] = Math.min(
                     ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
-            up[i] = hypot(
-                    Math.max(0, pieces.get(i).highestRatio(Interval.Z_95) - ratios[i]) + unmeasured[i], within);
+            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(Interval.Z_95) - ratios[i]) + unmeasured[i], within);
         }
     }
 

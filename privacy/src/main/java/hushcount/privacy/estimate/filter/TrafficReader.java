@@ -123,9 +123,13 @@ final class TrafficReader {
         TallyReader.Sample sample = tallies.between(anchor, minute);
         Belief events = ended.isEmpty()
                 ? whole(minute).events()
-                : atLeastCounted(expectedSince(anchor, minute).given(eventsOf(sample), PRESENT_SURPRISE), sample, Scales.LEAST_COUNTED);
+                : atLeastCounted(
+                        expectedSince(anchor, minute).given(eventsOf(sample), PRESENT_SURPRISE),
+                        sample,
+                        Scales.LEAST_COUNTED);
         Belief usual = loosened(keptSince(anchor, minute), NEAR_SPREAD);
-        // Where the counted events have stopped, the listeners are taken to have stopped too, unless clearly more were refused.
+        // Where the counted events have stopped, the listeners are taken to have stopped too, unless clearly more were
+        // refused.
         double mostCounted = counted(sample, PRESENT_SURPRISE);
         double usuallyRefused = (1 - usual.mean()) * events.mean();
         double moreRefused = clearlyMoreRefused(sample, usuallyRefused);
@@ -135,7 +139,8 @@ final class TrafficReader {
                 keptShare(new Belief(usual.mean(), 0), sample, PRESENT_SURPRISE).mean(),
                 moreRefused > 0 ? 0 : Math.min(usual.mean(), mostCounted / mostEvents));
         Belief best = keptShare(usual, sample, SURPRISE);
-        return new Traffic(events.within(0, mostEvents), new Belief(kept, best.variance() + square(best.mean() - kept)));
+        return new Traffic(
+                events.within(0, mostEvents), new Belief(kept, best.variance() + square(best.mean() - kept)));
     }
 
     /** How many more events than expected may have been refused; 0 unless the sample clearly has more. */
@@ -255,8 +260,7 @@ final class TrafficReader {
     private Belief eventsOf(Traffic whole, double part, TallyReader.Sample sample) {
         double all = whole.events().mean();
         Belief expected = new Belief(
-                        part * all,
-                        square(part) * whole.events().variance() + square(PACE_SPREAD * part * (1 - part) * all));
+                part * all, square(part) * whole.events().variance() + square(PACE_SPREAD * part * (1 - part) * all));
         return atLeastCounted(expected.given(eventsOf(sample), SURPRISE), sample, 1);
     }
 

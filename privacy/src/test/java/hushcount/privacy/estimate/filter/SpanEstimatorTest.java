@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
-import hushcount.privacy.Tallies;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
 import hushcount.privacy.Tree;
 import hushcount.privacy.estimate.Estimate;
@@ -105,8 +105,9 @@ class SpanEstimatorTest {
         Calibration fewPoints = Calibration.of(Parameters.DEFAULT.withCaps(new Caps(10, 4, 0)));
         long noise = Math.round(fewPoints.stddev(Tallies.ALL_CAPPED, 863));
         long burst = 128 * noise;
-        Estimator estimator =
-                everyone(fewPoints, (tier, minute) -> tier == 0 && minute >= 839 ? burst : tier == 1 && minute > 863 ? noise : 0);
+        Estimator estimator = everyone(
+                fewPoints,
+                (tier, minute) -> tier == 0 && minute >= 839 ? burst : tier == 1 && minute > 863 ? noise : 0);
         for (int minute = 839; minute < MINUTES; minute++) {
             Estimate estimate = total(estimator, minute, at -> at >= 839 ? burst : 0);
             assertThat(estimate.withheld()).as("at %d", minute).isFalse();
