@@ -378,14 +378,13 @@ Tables and the dashboard now show one figure for each row, so `TerminalRowsTest`
 
 ## With [version 4 of the estimator](span-estimator.md)
 
-That estimator was taken out again, and these tests are as they were before it. The author of the change wrote this, and [a second reader](#a-second-reading-for-400) checked it.
+The author of the change wrote this, and [a second reader](#a-second-reading-for-400) checked it.
 
 | Test | Change |
 |---|---|
 | `EstimateErrorsTest` | It runs under version 4, with no case expected to fail. `aKeyThatAFewBotsLoopIsFlagged` is deleted: no estimator can pass it ([A14](bugs/A14.md)). |
-| `EstimatorTest` | Its arithmetic is `HalvesEstimatorTest`, under version 3. Its simulated days are `SimulatedEstimatesTest`, under versions 3 and 4. **Looser for version 4:** with 200 listeners, an upper end may be three times the raw count, not twice. |
-| `HeavyDayTest`, the small catalogue | **Its epsilon is 4, not 12.** The useful share had risen to 90%, past the 80% under which the case means to compare forecasts. Its limits are the same. |
-| `ReadWorkTest`, later releases | **Looser.** A download warms the cache where a top did, since a key's earlier counts are now kept only once its row has been sent. |
+| `EstimatorTest` | Its arithmetic is `HalvesEstimatorTest`, under version 3. Its simulated days are `SimulatedEstimatesTest`, under versions 3 and 4. |
+| `HeavyDayTest`, the small catalogue | At its epsilon of 12, **the whole day's useful share must now be 80% to 95%, not 20% to 80%,** since the estimator raised it to 90%. That range only describes the day. The limits on the forecast are the same. A new case at an epsilon of 4 has the old range. |
 | `RegionByRegionTest.itErrsByNoMoreThanTwoFifths` | It is no longer expected to fail. |
 | `TallyRuleTest`, `NeighboursTest` | They allow for the sixth tier. |
 
@@ -400,9 +399,9 @@ A model that had written none of it read every change to an existing test, simul
 |---|---|
 | `CalibrationTest` | It had stopped holding the newest rules' noise and thresholds against the independent model. That is **restored**, with the keys' 99.6% of the budget. |
 | `OpenPipeTest`, a stray quote | Nothing checked any more that the rows after it are all read without `--one-line-rows`. That is **restored** in `PausedPipeTest`. It stays **weaker** on time: they wait for 4 KiB, where they waited for 5 s. |
-| `SimulatedEstimatesTest`, 200 listeners | **Weaker** for version 4, whose interval is wider there. It must still hold the raw count. `EstimatorTest`'s other cases all remain, but those of arithmetic pin only version 3. |
-| `ReadWorkTest`, later releases | **Weaker:** nothing now demands that a top which follows a top skips the earlier spans. The case that guards privacy is the same. |
-| `HeavyDayTest`, the small catalogue | Another workload, with the same limits. The forecast at an epsilon of 12 is no longer checked. |
+| `SimulatedEstimatesTest`, 200 listeners | It had become weaker for version 4, and is **restored**. `EstimatorTest`'s other cases all remain, but those of arithmetic pin only version 3. |
+| `ReadWorkTest`, later releases | It had stopped demanding that a top which follows a top skips the earlier spans. That is **restored**: a ranking now also keeps the earlier counts of 32 runners-up. |
+| `HeavyDayTest`, the small catalogue | The forecast at an epsilon of 12 was no longer checked. That is **restored**. |
 | `aKeyThatAFewBotsLoopIsFlagged` | Deleted. It was expected to fail, so no check is lost, and the README states the limit. The bug was not fixed. |
 | `MissedDeadlineTest` | Deleted, and it too was expected to fail. `TokenLimitsTest` checks a calculation from measured times, not the padding. |
 | `TWO_COPIES_LOST` | **Narrower,** and changed twice after a seed failed. The old one was wrong, since it demanded recovery from three lost copies. A node stays a preferred victim even once its damage is mended, so fewer survivors have ever been damaged. |
@@ -420,3 +419,41 @@ It still leaves out a second top-level class in a file, and no test has one.
 
 `PausedPipeTest.aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows` is deleted. It demanded the guess that forged events ([R6](bugs/R6.md)), and contradicts `norIsALongerCellReadAsRows`, which now passes.
 `aStrayQuoteIsNamedAndCostsOnlyItsOwnLine` still checks that every sound row is read, and now also that the quote's line is named.
+
+## The ledger that judged twice is deleted
+
+| Test | Now |
+|---|---|
+| `LedgerMachineTest`: a snapshot that falls behind, splits, archived ids and the disk's floor | `OlderLedgerTest`, with the same workloads and margins. A seed no longer notes its archived ids, so its load is overestimated, and that assertion is gone. |
+| `LedgerMachineTest`: rot in an outbox file | `OutboxRotTest`, on the new machine |
+| `LedgerMachineTest`: a split prepared in steps, and an event that the parent had no room for; `SplitsTest` | Deleted. No child is built ahead of its split or held in memory for its replica. `OlderLedgerTest` and `JudgingTest` have the splits that remain. |
+| `LedgerMachineTest`: three cases of folding, two expected to fail | `LogEraserTest` and `OlderDayTest` erase across a split. Erasing by keys needs no memory; for an older format, `LogEraserTest` expects a refusal. |
+| `LoneCopyErasureTest` | `KeyErasureTest`, and `OlderDayTest` for an older format. They wait the usual minute, where two cases waited 15 s. |
+| `LoadGuardTest`, `ShortMemoryTest`, `LedgerServiceTest.aLoadThatDoesNotFit…` | `legacy.LoadGuardTest` and `OlderDayTest`. The case of two nodes that give up their common shard is gone, since a preferred leader is never unloaded. |
+| `LedgerServiceTest.anUnloadedCopyMakesAMajority…` | `aNodeWithoutMemoryHandsOverItsLead…`, with the same faults |
+| `LedgerServiceTest`'s erasures, `EnduranceIT`, `LeaderlessErasureIT` | A listener counts as on disk if its hash is there in plain, or a key of its day is whole. The hash alone is never found any more. |
+| `LeaderlessErasureIT` | Waits for `status` to name a lone copy, where it waited for the words of a fold. |
+| `JudgingOnceSeedsTest` | Deleted, since every seed now runs this ledger. |
+| `FixedSecrets` | Also fixes an epoch's tag. Without that, `FixedSecretsIT` failed, and `EstimatesIT` depended on luck. |
+
+## No copy only stores, and none folds
+
+A replica that is restarted with its load put off also has no state, logs entries and votes. It stands in for the storing one below, with the same assertions.
+
+| Test | What became of it |
+|---|---|
+| `StoringTest` | `PutOffLoadTest`, all three cases |
+| `LoadingTest`, `BacklogTest`, `FailedReadsTest`, `SoakTest`, and the rotten survivor of `DamageTest` | The stand-in. `SoakTest` draws the same faults, and has one more restart in those rounds. |
+| `DamageTest.damageThatTheStartDidNotRead…` | **One case fewer.** Only a storing copy read its files without loading them. |
+| `FileWatchTest`, two cases | The third copy applies the log like the others, and must make the same attempts to mend its files |
+| `MembersTest.aLeaderThatIsToldToStore…` | The leader of the stuck move restarts and does not load |
+| `SegmentErasureTest.aReplicaThatOnlyStores…` | `aReplicaThatWasLoadingErasesOnceItHasCaughtUp`. `KeyErasureTest` and `OlderDayTest` have erasure without a loaded state or a leader. |
+| `KnownLimitsTest.aSecondFaultDoesNotWaitForALoad`, expected to fail | Passes in `LoadingTest`, since the third copy has its state |
+| `FoldTest`, `FoldSoakTest` | `OlderFolds` folds a stopped node's files as 3.0.0 did. Every fold has therefore restarted, so the three cases that go on without a third node now declare it dead. New: a log that was not folded wins against two folds. |
+| `FoldTest.twoThatKeptRunningPassOverANewerFoldThatCannotCall` | Deleted, since no fold can have kept running |
+| `FoldTest.foldsThatRestartGoOnBesideOneThatNobodyCanCall`, expected to fail (H79) | Deleted. No folder of format 4 can get there. **Folders that 3.0.0 left folded still wait until that link is mended.** |
+| `SeededTest`; `PlacementReconcilerTest.aLeaderWithAnOldView…` | Deleted with `isSeeded`, which only folding used, and with the storing copy in the view |
+| `StoringPlannerTest` | `LeadPlannerTest`: an even start, a dead node, a broken and a left-out copy, and the warning about a failure |
+| `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
+| `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
+| `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |

@@ -9,6 +9,7 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.admin.Space;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.identity.NodeAddress;
@@ -87,7 +88,7 @@ final class StandInNode implements AutoCloseable {
                     false,
                     ClockOffset.NONE,
                     MEMORY,
-                    ROOM_BYTES,
+                    new Space(ROOM_BYTES, ROOM_BYTES),
                     List.of(),
                     NodeReport.ControllerCopy.WORKING,
                     List.of(),
@@ -104,7 +105,7 @@ final class StandInNode implements AutoCloseable {
                 false,
                 ClockOffset.NONE,
                 MEMORY,
-                ROOM_BYTES,
+                new Space(ROOM_BYTES, ROOM_BYTES),
                 view.sharedFiles(),
                 NodeReport.ControllerCopy.WORKING,
                 topology.ledgers().stream()
@@ -125,11 +126,11 @@ final class StandInNode implements AutoCloseable {
                 shard.id(),
                 members.getFirst().equals(self),
                 true,
-                !shard.isOnlyStoredBy(self),
                 members,
                 over,
                 List.of(),
                 seals,
+                Space.NONE,
                 0,
                 null);
     }

@@ -4,8 +4,6 @@ import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
-import hushcount.server.store.Scratch;
-import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
@@ -16,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** What a node's {@link EffectsMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class JudgingOnce implements AutoCloseable {
@@ -49,12 +46,12 @@ final class JudgingOnce implements AutoCloseable {
             LedgerLimits limits,
             RaftHost raft,
             ClusterView cluster,
-            ClusterClock clock,
+            RememberedHorizon horizon,
             Path directory,
             Collection<Copy> copies) {
         this.cluster = cluster;
         this.directory = directory;
-        horizon = new RememberedHorizon(env, clock, directory);
+        this.horizon = horizon;
         this.raft = raft;
         this.env = env;
         this.genesis = genesis;
@@ -65,15 +62,10 @@ final class JudgingOnce implements AutoCloseable {
         upkeep.start();
     }
 
-    EffectsMachine newMachine(
-            Origin origin,
-            int shard,
-            Path folder,
-            EffectsMachine.Surroundings surroundings,
-            Scratch olderIds,
-            long mostUndoBytes) {
+    UpgradingMachine newMachine(
+            Origin origin, int shard, Path folder, EffectsMachine.Surroundings surroundings, Upgrade upgrade) {
         var setting = new EffectsMachine.Setting(env, genesis, origin, shard, folder, surroundings, threads, limits);
-        return new UpgradingMachine(setting, olderIds, mostUndoBytes);
+        return new UpgradingMachine(setting, upgrade);
     }
 
     void filesGrew() {
@@ -86,12 +78,10 @@ final class JudgingOnce implements AutoCloseable {
         List<SlotMemory.Claim> claims = new ArrayList<>();
         long budgetBytes = memory.roomBytes();
         for (Copy copy : copies) {
-            if (copy.machine instanceof EffectsMachine machine) {
-                machines.add(machine);
-                claims.add(
-                        new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
-                budgetBytes += machine.slotBytes();
-            }
+            EffectsMachine machine = copy.machine;
+            machines.add(machine);
+            claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
+            budgetBytes += machine.slotBytes();
         }
         long[] allowances = SlotMemory.divide(budgetBytes, claims);
         for (int at = 0; at < allowances.length; at++) {
@@ -114,9 +104,8 @@ final class JudgingOnce implements AutoCloseable {
         if (copies.isEmpty()) {
             firstDayWithoutCopies = Math.max(firstDayWithoutCopies, remembered);
         }
-        List<EffectsMachine> machines = copies.stream()
-                .flatMap(copy -> copy.machine instanceof EffectsMachine machine ? Stream.of(machine) : Stream.empty())
-                .toList();
+        List<UpgradingMachine> machines =
+                copies.stream().map(copy -> copy.machine).toList();
         machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
         int day = machines.stream()
                 .mapToInt(EffectsMachine::firstDayToSpare)
@@ -136,7 +125,7 @@ final class JudgingOnce implements AutoCloseable {
         IOException failure = null;
         for (Copy copy : copies) {
             try {
-                mayBeMore |= copy.machine instanceof EffectsMachine machine && machine.tendFiles();
+                mayBeMore |= copy.machine.tendFiles();
             } catch (IOException e) {
                 failure = e;
             }

@@ -1,6 +1,9 @@
 package hushcount.server.ledger;
 
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.legacy.Erasure;
+import hushcount.server.ledger.legacy.ErasureNote;
+import hushcount.server.ledger.legacy.OlderEntries;
 import hushcount.server.ledger.legacy.OlderLedger;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
@@ -10,7 +13,6 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
@@ -26,40 +28,44 @@ import org.jspecify.annotations.Nullable;
  * place. It then hands over, and is only asked for ids until its days pass the horizon. Without one, this class adds nothing.
  */
 final class UpgradingMachine extends EffectsMachine {
-    private final Scratch scratch;
-    private final long mostUndoBytes;
+    private final Upgrade upgrade;
+    private final ErasureNote erased;
     private volatile @Nullable OlderLedger older;
+    /** From the order to unload until the next load is admitted. */
+    private volatile boolean lacksMemory;
 
-    /**
-     * @param scratch takes the older ledger's archived ids
-     * @param mostUndoBytes the heap that its events may take while a snapshot is being written
-     */
-    UpgradingMachine(Setting setting, Scratch scratch, long mostUndoBytes) {
+    UpgradingMachine(Setting setting, Upgrade upgrade) {
         super(setting);
-        this.scratch = scratch;
-        this.mostUndoBytes = mostUndoBytes;
+        this.upgrade = upgrade;
+        erased = upgrade.noteOf(setting.shard());
     }
 
     @Override
-    public Proposer.Log logOn(Replica replica) {
+    Proposer.Log logOn(Replica replica) {
         Proposer.Log judgingFirst = super.logOn(replica);
         return entry -> olderJudge() == null && !beginsOlderDay(entry.rules())
                 ? judgingFirst.add(entry)
-                : replica.propose(OlderLedger.encode(entry)).thenApply(answer -> verdictsIn(answer, entry));
+                : replica.propose(OlderEntries.encodeFinishing(entry)).thenApply(answer -> verdictsIn(answer, entry));
     }
 
     @Override
-    public long listenerBytes() {
+    long listenerBytes() {
         return super.listenerBytes() + olderBytes();
     }
 
     @Override
-    public long neededBytes() {
+    long neededBytes() {
         return super.neededBytes() + olderBytes();
     }
 
     @Override
-    public long imageBytes() {
+    long diskBytes() {
+        OlderLedger present = older;
+        return super.diskBytes() + (present == null ? 0 : Capacity.DISK_PER_IMAGE * present.imageBytes());
+    }
+
+    @Override
+    long imageBytes() {
         OlderLedger present = older;
         return super.imageBytes() + (present == null ? 0 : present.imageBytes());
     }
@@ -67,6 +73,52 @@ final class UpgradingMachine extends EffectsMachine {
     @Override
     public boolean keepsStateInFiles() {
         return older == null;
+    }
+
+    /** Whether every event makes it take more memory, even as a follower. */
+    boolean judgesAsItApplies() {
+        return olderJudge() != null;
+    }
+
+    boolean waitsForMemory() {
+        return upgrade.loads.keepsWaiting(setting.shard());
+    }
+
+    /** Makes the replica start again, which drops the state and loads it only when it fits. */
+    void unloadOlder() {
+        lacksMemory = true;
+    }
+
+    @Override
+    public void check() throws IOException {
+        if (lacksMemory) {
+            throw new IOException("this node lacks the memory for a day that an older version began");
+        }
+        super.check();
+    }
+
+    @Override
+    public void requireStorable(byte[] entry) throws IOException {
+        erased.requireStorable(entry);
+    }
+
+    @Override
+    public boolean mayLoad(Optional<Path> snapshot) throws IOException {
+        Optional<Path> tables = snapshot.filter(OlderLedger::isIn);
+        // Without tables in the snapshot, the log alone may have outgrown the memory.
+        if (tables.isPresent()
+                || (lacksMemory && snapshot.filter(EffectsMachine::isIn).isEmpty())) {
+            close();
+            long bytes = tables.isPresent()
+                    ? OlderLedger.bytesToLoad(tables.get(), ids -> upgrade.scratch.expect(setting.shard(), ids))
+                    : 0;
+            if (!upgrade.loads.admits(setting.shard(), bytes)) {
+                upgrade.scratch.expectNothing(setting.shard());
+                return false;
+            }
+        }
+        lacksMemory = false;
+        return true;
     }
 
     @Override
@@ -77,10 +129,14 @@ final class UpgradingMachine extends EffectsMachine {
             forgetOlderDays();
             return answer;
         }
+        check();
         if (isBlank()) {
             close();
             Origin.Shard first = setting.firstShard().orElseThrow();
-            begin(OlderLedger.empty(setting.genesis(), scratch, setting.origin(), first, mostUndoBytes), null);
+            begin(
+                    OlderLedger.empty(
+                            setting.genesis(), upgrade.scratch, setting.origin(), first, upgrade.mostUndoBytes),
+                    null);
         }
         OlderLedger judge = olderJudge();
         return judge == null ? NOT_APPLIED : applyOlder(judge, entry);
@@ -104,16 +160,27 @@ final class UpgradingMachine extends EffectsMachine {
     }
 
     @Override
+    public void reset() throws IOException {
+        endLoad();
+        super.reset();
+    }
+
+    @Override
     public void restore(Path snapshot) throws IOException {
         close();
-        OlderLedger found = OlderLedger.isIn(snapshot)
-                ? OlderLedger.read(setting.genesis(), scratch, snapshot, mostUndoBytes)
-                : null;
-        if (found != null && !isIn(snapshot)) {
-            begin(found, snapshot);
-        } else {
-            older = found;
-            load(snapshot);
+        try {
+            OlderLedger found = OlderLedger.isIn(snapshot)
+                    ? OlderLedger.read(setting.genesis(), upgrade.scratch, snapshot, upgrade.mostUndoBytes)
+                    : null;
+            if (found != null && !isIn(snapshot)) {
+                begin(found, snapshot);
+            } else {
+                older = found;
+                load(snapshot);
+            }
+            followErasure();
+        } finally {
+            endLoad();
         }
     }
 
@@ -154,9 +221,14 @@ final class UpgradingMachine extends EffectsMachine {
         return isLoaded() ? null : older;
     }
 
-    private long olderBytes() {
+    long olderBytes() {
         OlderLedger present = older;
         return present == null ? 0 : present.listenerBytes();
+    }
+
+    private void endLoad() {
+        upgrade.scratch.expectNothing(setting.shard());
+        upgrade.loads.release(setting.shard());
     }
 
     private void begin(OlderLedger judge, @Nullable Path snapshot) throws IOException {
@@ -168,6 +240,7 @@ final class UpgradingMachine extends EffectsMachine {
     private byte[] applyOlder(OlderLedger judge, byte[] entry) throws IOException {
         Ledger.Effects effects = judge.apply(entry);
         try (Ledger.Split split = effects.split()) {
+            followErasure();
             handOn(effects.chunks(), judge.standing(), judge.fenceFloor());
             if (split != null) {
                 Path seed = newSeed();
@@ -178,11 +251,20 @@ final class UpgradingMachine extends EffectsMachine {
         if (effects.forgotDay() || effects.split() != null) {
             setting.surroundings().listenersDropped(setting.shard());
         }
-        if (OlderLedger.isFinishing(entry) && !judge.hasOpenDay()) {
+        if (judge.isFinished()) {
             takeOver(Committed.takingOver(setting.genesis(), judge.handOver()));
             forgetOlderDays();
         }
         return Entry.encodeAnswer(effects.verdicts());
+    }
+
+    /** Without the older ids, events of their days must be late here, whatever the committed horizon is. */
+    private void followErasure() throws IOException {
+        Optional<Erasure> erasure = Optional.ofNullable(older).flatMap(OlderLedger::erasure);
+        if (erasure.isPresent()) {
+            keepFrom(erasure.get().firstKeptDay());
+            erased.write(erasure.get());
+        }
     }
 
     /** Goes by the committed horizon alone, which no leader's lags behind. So an id is never unknown while its event is not late. */

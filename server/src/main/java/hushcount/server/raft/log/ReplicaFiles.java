@@ -30,12 +30,13 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * snapshot-N/        the state through entry N
- * snapshot-N-fold-…  the same, of a replica that has erased without a leader; N may not be committed
+ * snapshot-N-fold-…  the same, as the package raft.fold explains; N may not be committed
  * UUID/current/      Ratis's log, term and vote
  * intact-N           the replica has caught up once, has noticed no loss since, and has synced N entries
  * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
  * seed/              a first state, not yet adopted
  * draft/, incoming/  a snapshot being written, or being copied
+ * replacement/       a sealed snapshot that is taking the place of one with the same name
  * fetched/           the state files of a copy that broke off
  * stopped            the replica stopped in order, with files that it had checked
  * damaged/           what failed its checks, kept until the replica has caught up again
@@ -131,7 +132,7 @@ public final class ReplicaFiles {
         }
         useSnapshot(snapshot -> {
             stateFileCheck.beforeRestore(snapshot, machine, mark.state() == IntactMark.State.INTACT, snapshotChecked);
-            machine.restore(snapshot);
+            PackedEntries.restore(snapshot, machine);
         });
         stateFileCheck.noteRestored(machine);
     }
@@ -158,6 +159,10 @@ public final class ReplicaFiles {
 
     public Path draft() {
         return directory.resolve("draft");
+    }
+
+    Path replacement() {
+        return directory.resolve("replacement");
     }
 
     public Path incoming() {
@@ -223,13 +228,6 @@ public final class ReplicaFiles {
         Files.deleteIfExists(erasingMark());
     }
 
-    /** Whether the log still holds entries that were to be erased. */
-    public boolean owesErasure() throws IOException {
-        return Files.exists(erasingMark())
-                && log.segments().stream()
-                        .anyMatch(segment -> segment.first() <= label.position().getIndex());
-    }
-
     /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
     public void delete() throws IOException {
         mark.clear();
@@ -260,6 +258,9 @@ public final class ReplicaFiles {
         }
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
+        if (Files.exists(replacement())) {
+            adopt(replacement());
+        }
         DamagedFileException damage = snapshotDamage;
         snapshotDamage = null;
         if (damage != null && Files.exists(snapshotAt(label))) {
