@@ -73,7 +73,7 @@ final class Checkpoint {
 
     /** A slot whose filter must be refilled anyway is cut now if it would outgrow the limit before the next time. */
     private List<HashRange> partsOf(Slot slot, double growth) {
-        boolean refills = imageBytes() > limits.slotBytes() || !keepsFilter(slot, before.range());
+        boolean refills = imageBytes() > limits.slotBytes() || !keepsFilter(slot, before.range(), growth);
         double bytes = refills ? imageBytes() * growth : 0;
         HashRange range = before.range();
         int parts = 1;
@@ -114,21 +114,24 @@ final class Checkpoint {
     }
 
     /**
-     * Resizing the filter reads all the slot's ids, so it is kept until the next tail would overfill it. A new one has room to
+     * Resizing the filter reads all the slot's ids, so it is kept while it has room. A new one has room to
      * grow, but not beyond what the day's pace so far predicts for midnight, which is when memory is shortest.
      */
     private long idCapacityFor(Slot slot, HashRange part, List<IdFile> idFiles, double growth) {
-        if (keepsFilter(slot, part)) {
+        if (keepsFilter(slot, part, growth)) {
             return slot.idCapacity();
         }
         long ids = idsIn(idFiles, part);
         return Math.max(ids + comingIds(part), (long) (ids * growth));
     }
 
-    private boolean keepsFilter(Slot slot, HashRange part) {
+    /** A filter makes nearly all its mistakes in its last third, so one that cannot last the day is replaced before that. */
+    private boolean keepsFilter(Slot slot, HashRange part, double growth) {
         boolean holdsOthers = !part.equals(before.range())
                 || (before.image() != null && !before.image().range().equals(part));
-        return !holdsOthers && slot.hasRoomForIds(comingIds(part));
+        long ids = idsIn(before.idFiles(), part) + tailEffects();
+        long spare = (long) (ids * Math.min(1, growth - 1) / 2);
+        return !holdsOthers && slot.hasRoomForIds(Math.max(comingIds(part), spare));
     }
 
     private long comingIds(HashRange part) {

@@ -102,8 +102,9 @@ final class CompactList {
                     | matches(at + Long.BYTES, wanted) << 1
                     | matches(at + 2 * Long.BYTES, wanted) << 2;
             for (; matches != 0; matches &= matches - 1) {
+                // The bit's byte is that of its word within a long, and its place in the byte says which long.
                 int bit = Long.numberOfTrailingZeros(matches);
-                long word = at + (long) Long.BYTES * (bit % Character.SIZE) + (long) Character.BYTES * (bit / Character.SIZE);
+                long word = at + (long) Long.BYTES * (bit & 3) + (bit >>> 3);
                 if (word < to) {
                     addPlays(Memory.getChar(word) & CODE_MASK, reference, history);
                 }

@@ -82,8 +82,10 @@ final class NumberIndex {
     /** The number of the match with the lowest bit, or -1 if there is none. It takes no branch. */
     static int number(long bucket, long matches) {
         int bit = Long.numberOfTrailingZeros(matches);
-        int entry = (bit % Long.SIZE) / MATCH_STRIDE;
-        return Memory.getInt(bucket + NUMBERS + (long) Integer.BYTES * entry) | -(bit / Long.SIZE);
+        // This product divides any number below 64 by the stride.
+        int entry = ((bit & (Long.SIZE - 1)) * ((1 << Byte.SIZE) / MATCH_STRIDE + 1)) >>> Byte.SIZE;
+        int isNone = (Long.SIZE - 1 - bit) >> (Integer.SIZE - 1);
+        return Memory.getInt(bucket + NUMBERS + (long) Integer.BYTES * entry) | isNone;
     }
 
     /** The likely number of a record with this hash, or -1. It may be another record's. */
