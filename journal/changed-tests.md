@@ -424,7 +424,7 @@ It still leaves out a second top-level class in a file, and no test has one.
 
 | Test | Now |
 |---|---|
-| `LedgerMachineTest`: a snapshot that falls behind, splits, archived ids and the disk's floor | `OlderLedgerTest`, with the same workloads and margins. A seed no longer notes its archived ids, so its load is overestimated, and that assertion is gone. |
+| The earlier `LedgerMachineTest`: a snapshot that falls behind, splits, archived ids and the disk's floor | `OlderLedgerTest`, with the same workloads and margins. A seed no longer notes its archived ids, so its load is overestimated, and that assertion is gone. |
 | `LedgerMachineTest`: rot in an outbox file | `OutboxRotTest`, on the new machine |
 | `LedgerMachineTest`: a split prepared in steps, and an event that the parent had no room for; `SplitsTest` | Deleted. No child is built ahead of its split or held in memory for its replica. `OlderLedgerTest` and `JudgingTest` have the splits that remain. |
 | `LedgerMachineTest`: three cases of folding, two expected to fail | `LogEraserTest` and `OlderDayTest` erase across a split. Erasing by keys needs no memory; for an older format, `LogEraserTest` expects a refusal. |
@@ -433,6 +433,7 @@ It still leaves out a second top-level class in a file, and no test has one.
 | `LedgerServiceTest.anUnloadedCopyMakesAMajority…` | `aNodeWithoutMemoryHandsOverItsLead…`, with the same faults |
 | `LedgerServiceTest`'s erasures, `EnduranceIT`, `LeaderlessErasureIT` | A listener counts as on disk if its hash is there in plain, or a key of its day is whole. The hash alone is never found any more. |
 | `LeaderlessErasureIT` | Waits for `status` to name a lone copy, where it waited for the words of a fold. |
+| `LedgerTest` | `VerdictContract`, which runs on both judges. Today's may answer `retry` for a late event if the clock is an hour behind the log, and seals in chunks of their own. The cases of expiring ids, freed tables and the chain's head run only on the older judge. |
 | `JudgingOnceSeedsTest` | Deleted, since every seed now runs this ledger. |
 | `FixedSecrets` | Also fixes an epoch's tag. Without that, `FixedSecretsIT` failed, and `EstimatesIT` depended on luck. |
 

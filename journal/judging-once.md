@@ -20,7 +20,7 @@ The package comment of `ledger.protocol` has the six rules that make this safe.
 | `ledger.slot` | A range of one day's listeners in flat memory. It judges an event, replays effects, and audits the caps. |
 | `ledger.files` | Runs, images and id files, under a key for each day |
 | `ledger.protocol` | `Committed` applies entries, and `Judging` runs ahead of them. No clock, thread or socket. |
-| `ledger` | `EffectsMachine` joins those to Raft, `ShardJudge` gives them threads, and `JudgingOnce` has what a node's shards share. |
+| `ledger` | `LedgerMachine` joins those to Raft, `ShardJudge` gives them threads, and `MachineUpkeep` has what a node's shards share. |
 | `ledger.legacy` | Finishes a day that an older format began, behind `UpgradingMachine` |
 
 `Proposer` is unchanged but for one seam, `Proposer.Log`. It still merges batches, paces entries and seals minutes.
@@ -65,7 +65,7 @@ reference gave that refusal at some moment between the question and the answer, 
 | `bench/run faults --seed 2`, with ten named faults | No violation. They were a kill at a minute's end, a pause, power loss, a blackout, an empty disk, forgetful ledgers, two kills, a restart beside a dead node, adding a node and draining one. |
 | `JudgingTest -Dseeds=600 -Dsweep=60` | Passes |
 | `StoredLedgersIT` and `StoredFormatsIT -Dlong` with the switch on | Pass unchanged, a folded folder included |
-| `JudgingOnceTest`, on Ratis | Takeover, restart, move, rot, split, warm followers, erasure without a leader, and an upgrade through midnight |
+| `LedgerMachineTest`, on Ratis | Takeover, restart, move, rot, split, warm followers, erasure without a leader, and an upgrade through midnight |
 | `LedgerServiceTest` with the switch on | 15 of 17. The other two test storing and loading copies. |
 
 The simulation's first 24 seeds found one fault. A leader whose node was out of memory refused events for good, since the old cure, making its copy store, does nothing here. Such a leader now hands over.
@@ -116,7 +116,7 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
    a seal that passes a round whose slots are being opened, and a round being judged at the time of its last request.
 
 **Then delete** `LedgerMachine`, `ShardMachine`, `Copy.inMemory`, `Load`, `LoadGuard`, `NeededCopies`, `PeerLoads`, `Splits`, `SplitCopier`, `Seed`, `Twin`, `StoringPlanner`, `LoadReserves`, the storing
-role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move `ledger.table`, `Ledger`, `Judge`, `Days`, `Runs`, `Image` and `Rebuild` into `legacy`. Rewrite `docs/architecture.md` and `docs/replication.md`.
+role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move `ledger.legacy.table`, `Ledger`, `Judge`, `Days`, `Runs`, `Image` and `Rebuild` into `legacy`. Rewrite `docs/architecture.md` and `docs/replication.md`.
 
 **Speed, none of it tried**
 

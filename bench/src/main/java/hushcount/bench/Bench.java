@@ -44,8 +44,6 @@ import picocli.CommandLine.ScopeType;
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
             JudgingOnceBenchmark.class,
-            LedgerBenchmark.class,
-            ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,

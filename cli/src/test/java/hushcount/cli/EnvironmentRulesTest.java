@@ -17,7 +17,8 @@ class EnvironmentRulesTest {
                     "hushcount.privacy..",
                     "hushcount.server.ledger.protocol..",
                     "hushcount.server.ledger.state..",
-                    "hushcount.server.ledger.table..",
+                    "hushcount.server.ledger.legacy.judge..",
+                    "hushcount.server.ledger.legacy.table..",
                     "hushcount.server.counter.tally..")
             .or(
                     nameMatching(

@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
 import hushcount.privacy.Parameters;
-import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.ledger.legacy.table.ListenerBytes;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.MemoryShares;
 import java.util.Collections;

@@ -57,7 +57,7 @@ public final class LedgerService implements AutoCloseable {
     private final DiskGuard disk;
     private final Upgrade upgrade;
     private final OlderDaySweeper sweeper;
-    private final JudgingOnce once;
+    private final MachineUpkeep machines;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
@@ -103,11 +103,11 @@ public final class LedgerService implements AutoCloseable {
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
         RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
-        once = new JudgingOnce(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
+        machines = new MachineUpkeep(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
-                (origin, shard, folder) -> once.newMachine(origin, shard, folder, surroundings, upgrade),
+                (origin, shard, folder) -> machines.newMachine(origin, shard, folder, surroundings, upgrade),
                 peers.self(),
                 fitness,
                 directory,
@@ -208,7 +208,7 @@ public final class LedgerService implements AutoCloseable {
             copy.proposer.close();
             copy.machine.close();
         }
-        once.close();
+        machines.close();
     }
 
     private boolean isUnderMaintenance(String node) {
@@ -225,7 +225,7 @@ public final class LedgerService implements AutoCloseable {
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        once.divideMemory(capacity.memory());
+        machines.divideMemory(capacity.memory());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -287,7 +287,7 @@ public final class LedgerService implements AutoCloseable {
         }
     }
 
-    private final class Surroundings implements EffectsMachine.Surroundings {
+    private final class Surroundings implements LedgerMachine.Surroundings {
         private final RaftHost raft;
 
         Surroundings(RaftHost raft) {
@@ -318,7 +318,7 @@ public final class LedgerService implements AutoCloseable {
 
         @Override
         public void filesGrew() {
-            once.filesGrew();
+            machines.filesGrew();
         }
 
         @Override

@@ -38,7 +38,7 @@ final class Upgrade {
     }
 
     LogEraser.Node forErasers(Genesis genesis) {
-        return new LogEraser.Node(genesis, scratch, directory, capacity::survivableBytes, EffectsMachine::isIn);
+        return new LogEraser.Node(genesis, scratch, directory, capacity::survivableBytes, LedgerMachine::isIn);
     }
 
     void guardMemory(Map<Integer, Copy> copies) {

@@ -5,11 +5,11 @@ import hushcount.server.ledger.legacy.Erasure;
 import hushcount.server.ledger.legacy.ErasureNote;
 import hushcount.server.ledger.legacy.OlderEntries;
 import hushcount.server.ledger.legacy.OlderLedger;
+import hushcount.server.ledger.legacy.judge.Ledger;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
-import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The one seam to the older stored formats. While a shard has a day of theirs, an {@link OlderLedger} judges in this machine's
  * place. It then hands over, and is only asked for ids until its days pass the horizon. Without one, this class adds nothing.
  */
-final class UpgradingMachine extends EffectsMachine {
+final class UpgradingMachine extends LedgerMachine {
     private final Upgrade upgrade;
     private final ErasureNote erased;
     private volatile @Nullable OlderLedger older;
@@ -107,7 +107,7 @@ final class UpgradingMachine extends EffectsMachine {
         Optional<Path> tables = snapshot.filter(OlderLedger::isIn);
         // Without tables in the snapshot, the log alone may have outgrown the memory.
         if (tables.isPresent()
-                || (lacksMemory && snapshot.filter(EffectsMachine::isIn).isEmpty())) {
+                || (lacksMemory && snapshot.filter(LedgerMachine::isIn).isEmpty())) {
             close();
             long bytes = tables.isPresent()
                     ? OlderLedger.bytesToLoad(tables.get(), ids -> upgrade.scratch.expect(setting.shard(), ids))

@@ -35,7 +35,7 @@ class AuditBeforeErasureTest {
     @ValueSource(ints = {1, 2})
     void theDayIsAuditedAndThenErasedWhateverIsFound(int timesLogged, @TempDir Path directory) throws IOException {
         try (var threads = new JudgingThreads(Environment.SYSTEM);
-                var machine = new EffectsMachine(new EffectsMachine.Setting(
+                var machine = new LedgerMachine(new LedgerMachine.Setting(
                         Environment.SYSTEM,
                         GENESIS,
                         Fixtures.origin(NOON, 0),
@@ -62,8 +62,8 @@ class AuditBeforeErasureTest {
         }
     }
 
-    private EffectsMachine.Surroundings surroundings() {
-        return standIn(EffectsMachine.Surroundings.class, (_, method, arguments) -> {
+    private LedgerMachine.Surroundings surroundings() {
+        return standIn(LedgerMachine.Surroundings.class, (_, method, arguments) -> {
             switch (method.getName()) {
                 case "auditFailed" -> failures.add((FailedAudit) arguments[0]);
                 case "listenersDropped" -> erased = true;
@@ -74,7 +74,7 @@ class AuditBeforeErasureTest {
     }
 
     /** Only proposals reach it, and each is applied at once. */
-    private static Replica replicaThatLogs(int times, EffectsMachine machine) {
+    private static Replica replicaThatLogs(int times, LedgerMachine machine) {
         return standIn(Replica.class, (_, _, arguments) -> {
             JudgedEntry entry = JudgedEntry.decode((byte[]) arguments[0]);
             List<JudgedEntry.DayPart> days = entry.days().stream()

@@ -11,7 +11,7 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.ledger.legacy.table.ListenerBytes;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
 import hushcount.server.view.Roster;

@@ -1,8 +1,8 @@
 package hushcount.server.ledger.legacy;
 
 import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.state.Ledger;
-import hushcount.server.ledger.state.Rebuild;
+import hushcount.server.ledger.legacy.judge.Ledger;
+import hushcount.server.ledger.legacy.judge.Rebuild;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;

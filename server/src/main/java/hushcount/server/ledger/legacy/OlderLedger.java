@@ -1,10 +1,10 @@
 package hushcount.server.ledger.legacy;
 
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.legacy.judge.Image;
+import hushcount.server.ledger.legacy.judge.Ledger;
 import hushcount.server.ledger.protocol.Rows;
 import hushcount.server.ledger.state.Entry;
-import hushcount.server.ledger.state.Image;
-import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.store.Scratch;

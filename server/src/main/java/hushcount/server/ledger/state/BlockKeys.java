@@ -1,6 +1,6 @@
 package hushcount.server.ledger.state;
 
-import static hushcount.server.ledger.table.EventBlock.CAPACITY;
+import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.state;
 
-import static hushcount.server.ledger.table.EventBlock.CAPACITY;
+import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
@@ -95,7 +95,7 @@ public final class BlockRows implements Admission.Sink {
         event = eventInBlock;
     }
 
-    void count(int counted, int keyBits) {
+    public void count(int counted, int keyBits) {
         countedKeys[counted] = keyBits;
     }
 
@@ -117,7 +117,7 @@ public final class BlockRows implements Admission.Sink {
     }
 
     /** Adds the rows of an event that counts in a later minute. It must be the last that was noted. */
-    void addAhead(CompiledDayRules book, int minute, int ahead) {
+    public void addAhead(CompiledDayRules book, int minute, int ahead) {
         addAlone(book, minute, ahead, countedKeys[ahead]);
         countedKeys[ahead] = 0;
     }
@@ -136,7 +136,7 @@ public final class BlockRows implements Admission.Sink {
     }
 
     /** Adds all other rows. */
-    void addOpen(CompiledDayRules book, int minute, int size) {
+    public void addOpen(CompiledDayRules book, int minute, int size) {
         for (int from = 0, note = 0; from < size; from += EVENTS_IN_GROUP) {
             note = addReserved(book, minute, note, from + EVENTS_IN_GROUP);
             addKeys(book, minute, from, Math.min(size, from + EVENTS_IN_GROUP));

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 
 /** A day's rules, made ready for the events of batches with given fields. */
 public final class CompiledDayRules {
-    final DayRules rules;
-    final Admission admission;
+    public final DayRules rules;
+    public final Admission admission;
     final PreferredKeys.Filter preferences;
 
     private final List<KeySpec> keys;
@@ -90,7 +90,7 @@ public final class CompiledDayRules {
         }
     }
 
-    int keyCount() {
+    public int keyCount() {
         return grouped.length;
     }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The one kind of entry in a ledger's log. Its parts take effect in the order below. There is no seal entry: a time in a
- * later minute seals all minutes before it.
+ * What a leader hands to its shard's judge. Stored formats 1 to 3 logged it as it is. Its parts take effect in the order
+ * below. There is no seal entry: a time in a later minute seals all minutes before it.
  *
  * @param rules days that the shard may not know yet; the first rules given for a day stand
  * @param splitChild if not 0 and this entry seals, the shard that takes over the upper half of the range

@@ -68,7 +68,7 @@ public final class Outflow implements RowSink {
         return keyLength + ROW_OVERHEAD_BYTES;
     }
 
-    boolean hasRoomFor(int minute) {
+    public boolean hasRoomFor(int minute) {
         return minute == end.openMinute() || futureBytes < MOST_FUTURE_BYTES;
     }
 

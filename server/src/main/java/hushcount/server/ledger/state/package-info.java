@@ -1,4 +1,4 @@
-/** A ledger shard's deterministic state machine and the entries that drive it. */
+/** A shard's state apart from its listeners: its time and rules, its fence, and the rows on their way to the counters. */
 @NullMarked
 package hushcount.server.ledger.state;
 

@@ -11,7 +11,7 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
-import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.ledger.legacy.table.ListenerBytes;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.lang.reflect.Proxy;

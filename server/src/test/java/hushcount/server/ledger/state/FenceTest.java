@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures;
+import hushcount.server.ledger.legacy.judge.Image;
+import hushcount.server.ledger.legacy.judge.Ledger;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Stamp;

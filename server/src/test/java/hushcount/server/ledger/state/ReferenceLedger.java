@@ -29,7 +29,7 @@ public final class ReferenceLedger {
     private record Holder(int day, int user, String key) {}
 
     /** By minute, then by key. */
-    final Map<Integer, Map<String, Long>> counts = new HashMap<>();
+    public final Map<Integer, Map<String, Long>> counts = new HashMap<>();
 
     private final Map<Integer, DayRules> rules = new HashMap<>();
     private final Map<Id, Integer> counted = new HashMap<>();

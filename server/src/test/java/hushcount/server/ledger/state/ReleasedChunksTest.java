@@ -14,6 +14,7 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.legacy.judge.Ledger;
 import hushcount.wire.Verdict;
 import java.util.List;
 import java.util.Random;

@@ -1,0 +1,597 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.server.admin.FailedAudit;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.files.Capture;
+import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.protocol.Committed;
+import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.protocol.MismatchException;
+import hushcount.server.ledger.slot.AuditException;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.ErasableEntries;
+import hushcount.server.raft.NotLeaderException;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DayKeys;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import hushcount.server.store.Manifest;
+import hushcount.server.view.Origin;
+import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a copy of a shard to Raft and the disk. Applying an entry takes its effects to the files and its rows
+ * to the outbox. A snapshot is the small {@link Committed} state and hard links to those files, so loading reads next to
+ * nothing, and slots are opened afterwards as they are needed.
+ */
+sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCloseable permits UpgradingMachine {
+    private static final String STATE_FILE = "committed";
+    private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
+    private static final byte[] APPLIED = {1};
+    static final byte[] NOT_APPLIED = {};
+
+    /** What the machine needs of its node. None of these may wait for the machine. */
+    interface Surroundings {
+        /** Whether another node's snapshot of that size may be copied. Its room on the disk is kept until the copy has ended. */
+        boolean admitsCopy(int shard, long bytes, long replacedBytes);
+
+        void copyEnded(int shard);
+
+        void chunkAdded();
+
+        /** The standing shows a new seal, whose sum a release waits for. */
+        void sealed();
+
+        void mayLead();
+
+        /** There may be work for {@link #tendFiles}. */
+        void filesGrew();
+
+        /** The log and the last snapshot hold listeners whose day is over. */
+        void listenersDropped(int shard);
+
+        void auditFailed(FailedAudit failure);
+
+        /** Takes over a directory with the first snapshot of a new shard, durably. */
+        void childBorn(int child, Path snapshot) throws IOException;
+    }
+
+    /** @param directory scratch, on the same file system as Raft's snapshots */
+    record Setting(
+            Environment env,
+            Genesis genesis,
+            Origin origin,
+            int shard,
+            Path directory,
+            Surroundings surroundings,
+            JudgingThreads threads,
+            LedgerLimits limits) {
+        /** Empty for a shard that was split from another. */
+        Optional<Origin.Shard> firstShard() {
+            return origin.shards().stream().filter(first -> first.id() == shard).findFirst();
+        }
+    }
+
+    /** All that a load makes, and the next one replaces. */
+    private record Loaded(Committed committed, ShardFiles files, ShardJudge judge, AuditRounds rounds) {}
+
+    final Setting setting;
+
+    private final int shard;
+    private final Surroundings surroundings;
+    private final Outbox outbox;
+    private final AtomicInteger firstKeptDay = new AtomicInteger();
+    /** Guards the committed state, and keeps the commits that the judge is given in their order. */
+    private final Lock lock = new ReentrantLock();
+
+    private volatile @Nullable Replica replica;
+    private volatile @Nullable Loaded loaded;
+    private volatile @Nullable Standing standing;
+    private volatile long fenceFloor;
+    /** Too little for any slot, until the node first divides its memory. */
+    private volatile long slotAllowance = 1;
+
+    private volatile boolean lacksDisk;
+    /** What another thread has found wrong with the loaded state. */
+    private volatile @Nullable IOException failure;
+    /** Loading again cannot mend this, since the log itself takes a listener over the caps. */
+    private volatile @Nullable AuditException failedAudit;
+
+    LedgerMachine(Setting setting) {
+        this.setting = setting;
+        shard = setting.shard;
+        surroundings = setting.surroundings;
+        outbox = new Outbox(setting.env, setting.directory.resolve("outbox"));
+    }
+
+    /** How a leader logs through this machine, which that replica feeds. */
+    Proposer.Log logOn(Replica feeding) {
+        replica = feeding;
+        return entry -> Optional.ofNullable(loaded)
+                .map(state -> state.judge.submit(entry))
+                .orElseGet(this::notLeader);
+    }
+
+    boolean beginsAt(Origin other) {
+        return setting.origin.firstMinute() == other.firstMinute();
+    }
+
+    Outbox outbox() {
+        return outbox;
+    }
+
+    /** Null while the machine has no state. */
+    @Nullable
+    Standing standing() {
+        return standing;
+    }
+
+    /** No batch with a lower try number is judged. */
+    long fenceFloor() {
+        return fenceFloor;
+    }
+
+    /** The memory that listeners take now. */
+    long listenerBytes() {
+        return slotBytes();
+    }
+
+    /** The memory that they would take if this copy led. */
+    long neededBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.judge.neededBytes();
+    }
+
+    /** What its listeners' files take. */
+    long diskBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.files.diskBytes();
+    }
+
+    /** About what the next snapshot will write. */
+    long imageBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.files.pendingBytes();
+    }
+
+    /** Whether its files have so much upkeep waiting that the shard should take no more events. */
+    boolean isBehind() {
+        Loaded state = loaded;
+        return state != null && setting.limits.isBehind(state.files, state.judge.neededBytes());
+    }
+
+    long slotBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.judge.slotBytes();
+    }
+
+    boolean hasAllowance() {
+        return slotAllowance > 0;
+    }
+
+    /** Whether a lead should wait while it opens its slots. A follower without an allowance stays cold, so none waits for that. */
+    boolean isWarmingUp() {
+        Loaded state = loaded;
+        return state != null && hasAllowance() && !state.judge.isWarm();
+    }
+
+    /** Sets the memory that open slots may take. */
+    void allow(long bytes) {
+        Loaded state = loaded;
+        boolean changed = bytes != slotAllowance;
+        slotAllowance = bytes;
+        if (state != null && changed) {
+            state.judge.review();
+        }
+    }
+
+    /** See {@link Horizon#firstKeptDay}. */
+    void keepFrom(int day) {
+        Loaded state = loaded;
+        if (firstKeptDay.getAndAccumulate(day, Math::max) < day && state != null) {
+            state.judge.review();
+            surroundings.filesGrew();
+        }
+    }
+
+    /** The first day that may not be erased yet, since it is kept or awaits its last audit. Only the files' upkeep may ask. */
+    int firstDayToSpare() {
+        Loaded state = loaded;
+        int kept = firstKeptDay.get();
+        return state == null || failedAudit != null ? kept : Math.min(kept, state.rounds.firstUnauditedDay());
+    }
+
+    /** Takes one step of the files' upkeep, on the one thread that does so, and returns whether there may be more. */
+    boolean tendFiles() throws IOException {
+        Loaded state = loaded;
+        if (state == null) {
+            return false;
+        }
+        try {
+            int kept = firstDayToSpare();
+            boolean erases = state.files.days().stream().anyMatch(day -> day < kept);
+            state.files.eraseBefore(kept);
+            if (erases) {
+                surroundings.listenersDropped(shard);
+            } else if (failedAudit != null) {
+                return false;
+            } else if (kept < firstKeptDay.get() || !state.files.work()) {
+                Standing now = standing;
+                return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
+            }
+        } catch (AuditException e) {
+            failAudit(e);
+        } catch (DamagedFileException e) {
+            fail(state.files, e);
+            return false;
+        } catch (IOException e) {
+            if (state.equals(loaded)) {
+                throw e;
+            }
+        }
+        tellOfFiles(state);
+        return true;
+    }
+
+    @Override
+    public byte[] apply(long index, byte[] bytes) throws IOException {
+        lock.lock();
+        try {
+            check();
+            Loaded state = current();
+            JudgedEntry entry = JudgedEntry.decode(bytes);
+            Standing before = state.committed.standing();
+            Optional<Committed.Outcome> outcome = state.committed.apply(entry);
+            if (outcome.isEmpty()) {
+                return NOT_APPLIED;
+            }
+            handOn(state, outcome.get());
+            state.judge.applied(entry, bytes.length, state.committed.commit(state.files.reading()));
+            if (before.forgetsDayBy(state.committed.standing())) {
+                surroundings.listenersDropped(shard);
+            }
+            keepFrom(state.committed.standing().firstKeptDay());
+            return APPLIED;
+        } catch (MismatchException e) {
+            AuditException mismatch = new AuditException(String.valueOf(e.getMessage()));
+            failAudit(mismatch);
+            throw mismatch;
+        } catch (IOException | RuntimeException | Error e) {
+            failure = new IOException("ledger " + shard + " could not apply an entry", e);
+            throw e;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public List<Part> erasablePartsOf(byte[] entry) {
+        return !JudgedEntry.isOne(entry)
+                ? List.of()
+                : JudgedEntry.decode(entry).days().stream()
+                        .map(part -> new Part(part.day(), part.effects().offset(), part.effectBytes()))
+                        .toList();
+    }
+
+    @Override
+    public void check() throws IOException {
+        IOException found = failedAudit != null ? failedAudit : failure;
+        if (found != null) {
+            throw found;
+        }
+    }
+
+    @Override
+    public boolean keepsStateInFiles() {
+        return true;
+    }
+
+    @Override
+    public boolean isStateFile(Path file) {
+        return ShardFiles.isStoredFile(file);
+    }
+
+    @Override
+    public Remainder snapshot(Path snapshot) throws IOException {
+        lock.lock();
+        try {
+            check();
+            Loaded state = current();
+            Remainder rows = linkOutbox(snapshot);
+            byte[] committed = state.committed.encode();
+            Capture capture = state.files.capture(state.files.range());
+            return () -> {
+                write(committed, capture, snapshot);
+                rows.write();
+            };
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void restore(Path snapshot) throws IOException {
+        close();
+        load(snapshot);
+    }
+
+    /** A shard that was split from another stays without state until it gets a snapshot. */
+    @Override
+    public void reset() throws IOException {
+        close();
+        Optional<Committed> first =
+                setting.firstShard().map(own -> Committed.empty(setting.genesis, setting.origin, own));
+        if (first.isPresent()) {
+            outbox.restart(first.get().end(), null);
+            takeOver(first.get());
+        }
+    }
+
+    @Override
+    public boolean mayCopy(long bytes, long replacedBytes) {
+        lacksDisk = !surroundings.admitsCopy(shard, bytes, replacedBytes);
+        return !lacksDisk;
+    }
+
+    @Override
+    public void copyEnded() {
+        surroundings.copyEnded(shard);
+    }
+
+    /** Whether the last snapshot that was offered did not fit on the disk. */
+    boolean lacksDisk() {
+        return lacksDisk;
+    }
+
+    @Override
+    public void mayLead() {
+        surroundings.mayLead();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.lock();
+        try {
+            Loaded state = loaded;
+            loaded = null;
+            standing = null;
+            failure = null;
+            if (state != null) {
+                state.judge.close();
+                state.files.close();
+            }
+            outbox.close();
+            DayKeys.discard(setting.directory);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Whether the snapshot has a state of this kind. */
+    static boolean isIn(Path snapshot) {
+        return Files.exists(snapshot.resolve(STATE_FILE));
+    }
+
+    final boolean isLoaded() {
+        return loaded != null;
+    }
+
+    /** Whether it has the first state of a shard that began empty. Only the applying thread may ask. */
+    final boolean isBlank() {
+        Loaded state = loaded;
+        return state != null && state.committed.isBlank();
+    }
+
+    final void load(Path snapshot) throws IOException {
+        Committed committed;
+        try (var in = new ChecksummedInput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
+            committed = Committed.decode(setting.genesis, in.readSized());
+        }
+        ShardFiles files = ShardFiles.restore(setting.env, listenersFolder(), snapshot, setting.limits.files());
+        outbox.restart(committed.end(), snapshot);
+        begin(committed, files);
+    }
+
+    /** Goes on from that state without any listeners. The outbox must end where the state does. */
+    final void takeOver(Committed committed) throws IOException {
+        HashRange range = committed.standing().range();
+        begin(committed, ShardFiles.empty(setting.env, listenersFolder(), range, setting.limits.files()));
+    }
+
+    /** See {@link hushcount.server.ledger.protocol.Host#findOlderIds}. */
+    void findOlderIds(EventColumns events, int[] countedMinutes) {
+        Arrays.fill(countedMinutes, -1);
+    }
+
+    /** Comes before a child's first snapshot is handed to Raft. */
+    void addToSeed(Path seed) throws IOException {}
+
+    final Remainder linkOutbox(Path snapshot) throws IOException {
+        List<Path> inherited = outbox.linkInto(snapshot);
+        // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
+        return () -> {
+            for (Path file : inherited) {
+                Manifest.verifyVouched(file);
+            }
+        };
+    }
+
+    /** Takes an entry's chunks to the outbox, and shows other threads how far the shard has come. */
+    final void handOn(List<Chunk> chunks, Standing now, long floor) throws IOException {
+        for (Chunk chunk : chunks) {
+            outbox.append(chunk);
+            surroundings.chunkAdded();
+        }
+        publish(now, floor);
+        if (chunks.stream().anyMatch(chunk -> chunk.header().isSeal())) {
+            surroundings.sealed();
+        }
+    }
+
+    final void publish(Standing now, long floor) {
+        fenceFloor = floor;
+        standing = now;
+    }
+
+    final Path newSeed() throws IOException {
+        Path seed = setting.directory.resolve("child");
+        Directories.deleteTree(seed);
+        return Files.createDirectories(seed);
+    }
+
+    private void begin(Committed committed, ShardFiles files) {
+        firstKeptDay.accumulateAndGet(
+                Math.max(files.firstKeptDay(), committed.standing().firstKeptDay()), Math::max);
+        var judge = new ShardJudge(
+                setting.env,
+                setting.genesis,
+                shard,
+                new Owner(files),
+                setting.threads,
+                setting.limits.judging(),
+                committed.commit(files.reading()));
+        loaded = new Loaded(committed, files, judge, new AuditRounds(files));
+        publish(committed.standing(), committed.fenceFloor());
+        judge.review();
+        surroundings.filesGrew();
+    }
+
+    /** The rows go first, since a release waits for a seal. */
+    private void handOn(Loaded state, Committed.Outcome outcome) throws IOException {
+        handOn(outcome.chunks(), state.committed.standing(), state.committed.fenceFloor());
+        if (outcome.firstWholeDay() > 0) {
+            keepFrom(outcome.firstWholeDay());
+            state.files.eraseBefore(outcome.firstWholeDay());
+        }
+        if (outcome.child() != null) {
+            splitOff(state, outcome.child());
+        }
+        for (Committed.DayEffects part : outcome.effects()) {
+            state.files.append(part.day(), part.calibration(), part.effects());
+            state.rounds.noteEffects(part.day());
+        }
+        if (state.files.pendingBytes() >= setting.limits.files().runBytes()) {
+            surroundings.filesGrew();
+        }
+    }
+
+    /**
+     * The child links to the same files, so nothing is copied. Entries wait for this, or a snapshot of the parent could pass the
+     * split while the child's state is not safe.
+     */
+    private void splitOff(Loaded state, Committed.Child child) throws IOException {
+        Path seed = newSeed();
+        addToSeed(seed);
+        write(
+                child.state().encode(),
+                state.files.capture(child.state().standing().range()),
+                seed);
+        surroundings.childBorn(child.shard(), seed);
+        state.files.narrowTo(state.committed.standing().range());
+    }
+
+    /** Whoever adopts the snapshot syncs it. */
+    private static void write(byte[] committed, Capture capture, Path snapshot) throws IOException {
+        try (capture;
+                var out = new ChecksummedOutput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
+            capture.writeInto(snapshot);
+            out.writeSized(committed);
+            out.commitUnsynced();
+        }
+    }
+
+    /** After an entry has failed halfway, the files and the committed state no longer belong together. */
+    private void tellOfFiles(Loaded state) {
+        lock.lock();
+        try {
+            if (state.equals(loaded) && failure == null && failedAudit == null) {
+                state.judge.filesChanged(state.committed.commit(state.files.reading()));
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void failAudit(AuditException finding) {
+        failedAudit = finding;
+        surroundings.auditFailed(
+                new FailedAudit(setting.origin.firstMinute(), shard, String.valueOf(finding.getMessage())));
+    }
+
+    private void fail(ShardFiles files, IOException cause) {
+        Loaded state = loaded;
+        if (state != null && state.files.equals(files)) {
+            failure = cause;
+        }
+    }
+
+    private Loaded current() throws IOException {
+        return Optional.ofNullable(loaded).orElseThrow(() -> new IOException("ledger " + shard + " has no state here"));
+    }
+
+    private Path listenersFolder() {
+        return setting.directory.resolve("listeners");
+    }
+
+    private <T> CompletableFuture<T> notLeader() {
+        return CompletableFuture.failedFuture(new NotLeaderException(shard, Optional.empty()));
+    }
+
+    private final class Owner implements ShardJudge.Owner {
+        private final ShardFiles files;
+
+        Owner(ShardFiles files) {
+            this.files = files;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> propose(byte[] entry) {
+            Replica feeding = replica;
+            Loaded state = loaded;
+            boolean isPresent = state != null && state.files.equals(files);
+            return feeding == null || !isPresent
+                    ? notLeader()
+                    : feeding.propose(entry).thenApply(answer -> answer.length > 0);
+        }
+
+        @Override
+        public int firstKeptDay() {
+            return firstKeptDay.get();
+        }
+
+        @Override
+        public long slotAllowance() {
+            return slotAllowance;
+        }
+
+        @Override
+        public void findOlderIds(EventColumns events, int[] countedMinutes) {
+            LedgerMachine.this.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public void failed(IOException cause) {
+            fail(files, cause);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.server.identity.Genesis;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.store.DayKeys;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.NodeMemory;
+import hushcount.server.view.Origin;
+import hushcount.server.view.Worker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** What a node's {@link LedgerMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
+final class MachineUpkeep implements AutoCloseable {
+    /** New effects wake the upkeep. This is for files that a snapshot or a finished read has left to it. */
+    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+    /** A key in a folder that was being renamed or copied in is found the next time. */
+    private static final Duration SWEEP_GAP = Duration.ofMinutes(1);
+
+    private final Environment env;
+    private final Genesis genesis;
+    private final LedgerLimits limits;
+    private final Collection<Copy> copies;
+    private final JudgingThreads threads;
+    private final Worker upkeep;
+    private final RaftHost raft;
+    private final ClusterView cluster;
+    private final Path directory;
+    private final RememberedHorizon horizon;
+    /** What was erased while no copy was open, as before the first view. Copies that open later are told. */
+    private int firstDayWithoutCopies;
+
+    private int sweptDay;
+    private long sweptNanos;
+
+    /** Starts at once. The collection is a live view. */
+    MachineUpkeep(
+            Environment env,
+            Genesis genesis,
+            LedgerLimits limits,
+            RaftHost raft,
+            ClusterView cluster,
+            RememberedHorizon horizon,
+            Path directory,
+            Collection<Copy> copies) {
+        this.cluster = cluster;
+        this.directory = directory;
+        this.horizon = horizon;
+        this.raft = raft;
+        this.env = env;
+        this.genesis = genesis;
+        this.limits = limits;
+        this.copies = copies;
+        threads = new JudgingThreads(env);
+        upkeep = new Worker(env, "ledger-files", this::tendFiles);
+        upkeep.start();
+    }
+
+    UpgradingMachine newMachine(
+            Origin origin, int shard, Path folder, LedgerMachine.Surroundings surroundings, Upgrade upgrade) {
+        var setting = new LedgerMachine.Setting(env, genesis, origin, shard, folder, surroundings, threads, limits);
+        return new UpgradingMachine(setting, upgrade);
+    }
+
+    void filesGrew() {
+        upkeep.wake();
+    }
+
+    /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
+    void divideMemory(NodeMemory memory) {
+        List<LedgerMachine> machines = new ArrayList<>();
+        List<SlotMemory.Claim> claims = new ArrayList<>();
+        long budgetBytes = memory.roomBytes();
+        for (Copy copy : copies) {
+            LedgerMachine machine = copy.machine;
+            machines.add(machine);
+            claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
+            budgetBytes += machine.slotBytes();
+        }
+        long[] allowances = SlotMemory.divide(budgetBytes, claims);
+        for (int at = 0; at < allowances.length; at++) {
+            machines.get(at).allow(allowances[at]);
+        }
+    }
+
+    /** Close the machines first. */
+    @Override
+    public void close() {
+        upkeep.close();
+        threads.close();
+    }
+
+    /** Erases in Raft's logs and snapshots, also of replicas that have no leader or do not run. Each machine knows of it first. */
+    private void destroyOldKeys() throws IOException {
+        int remembered = horizon.firstKeptDay(
+                cluster.current(),
+                copies.stream().map(copy -> copy.shard.placement().members()).toList());
+        if (copies.isEmpty()) {
+            firstDayWithoutCopies = Math.max(firstDayWithoutCopies, remembered);
+        }
+        List<UpgradingMachine> machines =
+                copies.stream().map(copy -> copy.machine).toList();
+        machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
+        int day =
+                machines.stream().mapToInt(LedgerMachine::firstDayToSpare).min().orElse(firstDayWithoutCopies);
+        if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
+            raft.destroyKeysBefore(day);
+            DayKeys.destroyBefore(LedgerReplicas.scratchIn(directory), day);
+            sweptDay = day;
+            sweptNanos = env.nanoTime();
+        }
+    }
+
+    /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
+    private Duration tendFiles() throws IOException {
+        boolean mayBeMore = false;
+        IOException failure = null;
+        for (Copy copy : copies) {
+            try {
+                mayBeMore |= copy.machine.tendFiles();
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        destroyOldKeys();
+        if (failure != null && !mayBeMore) {
+            throw failure;
+        }
+        return mayBeMore ? Duration.ZERO : LONGEST_REST;
+    }
+}
