@@ -7,6 +7,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.generator.Pace;
 import hushcount.generator.Traffic;
 import hushcount.server.identity.Role;
 import java.io.IOException;
@@ -21,7 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +38,6 @@ import tools.jackson.databind.JsonNode;
         description = "Moves the clock of a cluster made with --test-clock 2026-03-04T23:59:00Z through the day, and"
                 + " reads every release as it comes and again from the archive.")
 final class DayConductor implements Callable<Integer> {
-    private static final Span SPAN = DayLoad.SPAN;
     /** How many ended minutes may be unpublished or unread. */
     private static final int READER_SLACK = 4;
 
@@ -51,32 +55,28 @@ final class DayConductor implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
-    private final AtomicLongArray endedNanos = new AtomicLongArray(SPAN.minutes());
-    private final Semaphore ended = new Semaphore(0);
+    private final BlockingQueue<Long> endedNanos = new LinkedBlockingQueue<>();
     private final Semaphore slack = new Semaphore(READER_SLACK);
-    private final List<Hour> hours = new CopyOnWriteArrayList<>();
+    private final List<ClusterHour> hours = new CopyOnWriteArrayList<>();
+    private final List<Poll.Answers> polled = new CopyOnWriteArrayList<>();
     private final Figures figures = new Figures();
     private long beganNanos;
 
-    /** The state after an hour of the test clock. Sizes are of the worst node, and keys are over all copies. */
-    record Hour(
-            Instant minute,
-            long seconds,
-            long lagP50Millis,
-            long maxLagMillis,
-            int nodes,
-            long keyCopies,
-            long listenerMb,
-            long counterMb,
-            long diskFreeMb) {}
-
-    record Conducted(String run, boolean finished, JsonNode figures, List<Hour> hours, Published published) {}
+    record Conducted(
+            String run,
+            int days,
+            boolean finished,
+            JsonNode figures,
+            List<ClusterHour> hours,
+            Published published,
+            List<Poll.Answers> polled) {}
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         Traffic traffic = load.traffic();
         Nodes nodes = new Nodes(connection, Role.OPERATOR, 0);
-        Analyst analyst = new Analyst(nodes, new Sample(traffic), SPAN);
+        Analyst analyst = new Analyst(nodes, new Sample(traffic), load.span());
+        List<Poll> polls = Poll.ofDays(traffic, load.days());
         Api.Response latest = nodes.ask(Latest::ask);
         if (latest.headers().firstValue("Hushcount-Test").isEmpty() || latest.status() != 404) {
             throw new Failure("the day needs a new cluster, made with --test-clock 2026-03-04T23:59:00Z");
@@ -84,11 +84,13 @@ final class DayConductor implements Callable<Integer> {
         beganNanos = System.nanoTime();
         boolean finished = false;
         try {
-            CompletableFuture<Void> reading = CompletableFuture.runAsync(
-                    () -> read(nodes, analyst),
-                    task -> Thread.ofPlatform().daemon().start(task));
-            moveClock(nodes, new Intake(nodes, traffic.pace()), reading);
-            reading.join();
+            FutureTask<Void> reading = new FutureTask<>(() -> {
+                read(nodes, analyst, polls);
+                return null;
+            });
+            Thread.ofPlatform().daemon().start(reading);
+            moveClock(nodes, traffic.pace(), reading);
+            reading.get();
             awaitArchives(nodes);
             analyst.readAllAgain();
             reached("seconds");
@@ -103,23 +105,27 @@ final class DayConductor implements Callable<Integer> {
         return 0;
     }
 
-    private void moveClock(Nodes nodes, Intake intake, CompletableFuture<Void> reading) throws InterruptedException {
-        setClock(nodes, SPAN.first());
-        for (int minute = 0; minute < SPAN.minutes(); minute++) {
-            Deadline earliest = new Deadline(
-                    (minute == 0 ? System.nanoTime() : endedNanos.get(minute - 1)) + minuteMillis * 1_000_000L);
-            if (minute == SPAN.minutes() - 1) {
+    private void moveClock(Nodes nodes, Pace pace, Future<Void> reading) throws InterruptedException, ExecutionException {
+        Intake intake = new Intake(nodes, pace);
+        setClock(nodes, load.span().first());
+        long began = System.nanoTime();
+        for (int minute = 0; minute < load.span().minutes(); minute++) {
+            long events = intake.due(minute + 1) - intake.due(minute);
+            long earliest = began + Math.max(minuteMillis * 1_000_000L, load.nanosFor(events));
+            if (minute == load.span().minutes() - 1) {
                 intake.awaitEnd();
             } else {
                 intake.awaitCloseTo(minute);
             }
             while (!slack.tryAcquire(1, TimeUnit.SECONDS)) {
-                reading.getNow(null); // Throws if the reader gave up.
+                if (reading.isDone()) {
+                    reading.get(); // Throws, since the reader gave up.
+                }
             }
-            TimeUnit.NANOSECONDS.sleep(earliest.nanos() - System.nanoTime());
-            endedNanos.set(minute, System.nanoTime());
-            ended.release();
-            setClock(nodes, SPAN.minute(minute + 1));
+            TimeUnit.NANOSECONDS.sleep(earliest - System.nanoTime());
+            began = System.nanoTime();
+            endedNanos.add(began);
+            setClock(nodes, load.span().minute(minute + 1));
         }
     }
 
@@ -128,47 +134,40 @@ final class DayConductor implements Callable<Integer> {
                 .require();
     }
 
-    private void read(Nodes nodes, Analyst analyst) {
+    private void read(Nodes nodes, Analyst analyst, List<Poll> polls) throws InterruptedException {
         Histogram lags = new Histogram(2);
         Histogram hourLags = new Histogram(2);
+        Histogram hourLookUps = new Histogram(2);
         List<CompletableFuture<Boolean>> scrapes = new ArrayList<>();
-        for (int minute = 0; minute < SPAN.minutes(); minute++) {
-            ended.acquireUninterruptibly();
-            Instant time = SPAN.minute(minute);
+        for (int minute = 0; minute < load.span().minutes(); minute++) {
+            long ended = endedNanos.take();
+            Instant time = load.span().minute(minute);
             Analyst.await(nodes, time);
-            hourLags.recordValue((System.nanoTime() - endedNanos.get(minute)) / 1_000_000);
+            long published = System.nanoTime();
+            hourLags.recordValue((published - ended) / 1_000_000);
             analyst.readNext();
+            hourLookUps.recordValue((System.nanoTime() - published) / 1_000);
             slack.release();
             // Just before the hour, so that the day's last row still shows its state.
-            if (minute % 60 == 54 || minute == SPAN.minutes() - 1) {
-                Histogram taken = hourLags.copy();
-                scrapes.add(Nodes.async(() -> hours.add(hour(nodes, time, taken))));
+            if (minute % 60 == 54 || minute == load.span().minutes() - 1) {
+                ClusterHour.Times times = ClusterHour.Times.of(time, seconds(), hourLags, hourLookUps);
+                scrapes.add(Nodes.async(() -> {
+                    ClusterHour hour = ClusterHour.of(times, nodes.scrape());
+                    System.err.println(hour);
+                    return hours.add(hour);
+                }));
+                hourLookUps.reset();
                 lags.add(hourLags);
                 hourLags.reset();
             }
-            if (minute == SPAN.main()) {
+            if (minute == load.span().main()) {
                 reached("day_s");
             }
         }
         scrapes.forEach(CompletableFuture::join);
+        // Published values never change, so these large look-ups need not disturb the run.
+        polls.forEach(poll -> polled.add(poll.ask(nodes)));
         figures.put("lag_p50_s", lags.getValueAtPercentile(50) / 1e3).put("max_lag_s", lags.getMaxValue() / 1e3);
-    }
-
-    private Hour hour(Nodes nodes, Instant minute, Histogram lags) {
-        long seconds = seconds();
-        Gauges gauges = nodes.scrape();
-        Hour hour = new Hour(
-                minute,
-                seconds,
-                lags.getValueAtPercentile(50),
-                lags.getMaxValue(),
-                gauges.pages().size(),
-                (long) gauges.of("counter_keys").sum(),
-                (long) gauges.of("ledger_listener_bytes").summaryStatistics().getMax() >> 20,
-                (long) gauges.of("counter_off_heap_bytes").summaryStatistics().getMax() >> 20,
-                (long) gauges.of("disk_free_bytes").summaryStatistics().getMin() >> 20);
-        System.err.println(hour);
-        return hour;
     }
 
     private void awaitArchives(Nodes nodes) {
@@ -187,11 +186,11 @@ final class DayConductor implements Callable<Integer> {
                 && gauges.of("counter_missing_days").summaryStatistics().getMax() == 0;
     }
 
-    /** The rest of the second day has no events. */
+    /** The rest of the day after the last has no events. */
     private void passNextMidnight(Nodes nodes) {
-        for (int hour = Math.ceilDiv(SPAN.minutes(), 60); hour <= 48; hour++) {
-            setClock(nodes, SPAN.minute(60 * hour));
-            Analyst.await(nodes, SPAN.minute(60 * hour - 1));
+        for (int hour = Math.ceilDiv(load.span().minutes(), 60); hour <= 24 * (load.days() + 1); hour++) {
+            setClock(nodes, load.span().minute(60 * hour));
+            Analyst.await(nodes, load.span().minute(60 * hour - 1));
         }
         awaitArchives(nodes);
     }
@@ -207,6 +206,6 @@ final class DayConductor implements Callable<Integer> {
 
     private void save(Analyst analyst, boolean finished) throws IOException {
         new RunFiles(out)
-                .writeObserver(new Conducted(load.describe(), finished, figures.json(), hours, analyst.published()));
+                .writeObserver(new Conducted(load.describe(), load.days(), finished, figures.json(), hours, analyst.published(), polled));
     }
 }

@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 final class DayLoad {
     static final Instant MIDNIGHT = Instant.parse("2026-03-05T00:00:00Z");
     static final int DAY_MINUTES = 1440;
-    /** The load goes on into the next day, until the first is past the lateness and its listeners are forgotten. */
-    static final Span SPAN = new Span(MIDNIGHT, DAY_MINUTES + 70, DAY_MINUTES - 1);
+    /** The load goes on after the last day, until that is past the lateness and its listeners are forgotten. */
+    private static final int MINUTES_AFTER = 70;
 
     @Option(
             names = "--shape",
@@ -29,13 +29,40 @@ final class DayLoad {
             description = "The share of the full listeners and tracks.")
     private double scale = 1;
 
+    @Option(names = "--days", description = "Whole days.")
+    private int days = 1;
+
+    @Option(
+            names = "--rate",
+            converter = Amounts.Quantity.class,
+            description = "The most events in a real second, from all producers. Waits mean little unless the cluster"
+                    + " can take more.")
+    private double rate = 1e9;
+
+    static Span span(int days) {
+        return new Span(MIDNIGHT, days * DAY_MINUTES + MINUTES_AFTER, days * DAY_MINUTES - 1);
+    }
+
+    Span span() {
+        return span(days);
+    }
+
+    int days() {
+        return days;
+    }
+
+    /** The real time that so many events take at the run's rate. */
+    long nanosFor(long events) {
+        return (long) (events * 1e9 / rate);
+    }
+
     Traffic traffic() {
         Model model = new Model(shape.scaled(scale), 1);
         long start = MIDNIGHT.toEpochMilli();
-        return new Traffic(model, Pace.natural(model, start, Duration.ofMinutes(SPAN.minutes())), Quirks.USUAL, start);
+        return new Traffic(model, Pace.natural(model, start, Duration.ofMinutes(span().minutes())), Quirks.USUAL, start);
     }
 
     String describe() {
-        return "a day of " + shape.eventsPerListener() + " events a listener, at scale " + scale;
+        return days + " days of " + shape.eventsPerListener() + " events a listener, at scale " + scale;
     }
 }

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +29,10 @@ final class DayProducer implements Callable<Integer> {
     private static final Duration CLOCK_PAUSE = Duration.ofMillis(150);
     private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
     private static final Duration DRAIN = Duration.ofMinutes(2);
+    /** A producer that is behind the clock sends this much faster than the run's rate. */
+    private static final double CATCHING_UP = 1.15;
+    /** How much of an unused allowance a producer keeps, so that oversleeping does not lower its rate. */
+    private static final long BURST_NANOS = 50_000_000;
 
     @Mixin
     private DayLoad load = new DayLoad();
@@ -42,31 +48,42 @@ final class DayProducer implements Callable<Integer> {
 
     private volatile Instant clock = Instant.EPOCH;
     private long mostMinutesBehind;
+    private long nextSendNanos = System.nanoTime();
 
-    record Summary(String run, int producers, long mostMinutesBehind, Books books) {}
+    record Summary(
+            String run,
+            int producers,
+            long mostMinutesBehind,
+            Books books,
+            List<HourlyVerdicts.Hour> hours,
+            List<RawCounts> raw) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Traffic traffic = load.traffic();
-        Bookkeeper keeper = new Bookkeeper(new Sample(traffic), DayLoad.SPAN);
+        Bookkeeper keeper = new Bookkeeper(new Sample(traffic), load.span());
+        HourlyVerdicts hourly = new HourlyVerdicts(load.span(), () -> clock);
+        RawCounter raw = new RawCounter(Poll.ofDays(traffic, load.days()));
         Nodes nodes = new Nodes(connection, Role.ANALYST, share.part());
         HushcountClient client = Clients.connect(connection, share);
         CompletableFuture<Void> following = CompletableFuture.runAsync(() -> follow(nodes), Thread::startVirtualThread);
         try {
-            produce(traffic, keeper.around(new ClientSender(client, traffic.model())), following);
+            Sender sender = new ClientSender(client, traffic.model());
+            produce(traffic, raw.around(keeper.around(hourly.around(sender))), following);
             Deadline.after(DRAIN).await(() -> keeper.unanswered() == 0);
         } finally {
             client.abort();
             new RunFiles(out)
                     .writeProducer(
-                            share, new Summary(load.describe(), share.parts(), mostMinutesBehind, keeper.books()));
+                            share, new Summary(load.describe(), share.parts(), mostMinutesBehind, keeper.books(), hourly.hours(), raw.days()));
         }
         return 0;
     }
 
     /** Ends with the run's last minute. */
     private void follow(Nodes nodes) {
-        while (clock.isBefore(DayLoad.SPAN.minute(DayLoad.SPAN.minutes() - 1))) {
+        Span span = load.span();
+        while (clock.isBefore(span.minute(span.minutes() - 1))) {
             nodes.ask(Latest::ask)
                     .headers()
                     .firstValue("Hushcount-Clock")
@@ -92,12 +109,20 @@ final class DayProducer implements Callable<Integer> {
             mostMinutesBehind = Math.max(mostMinutesBehind, behind.toMinutes());
             // An hour passes in a minute, so a short stall would otherwise get events refused as late.
             long oldest = now.minus(Quirks.USUAL.longestDelay()).toEpochMilli();
-            for (long last = Math.min(due, sent + Sender.MOST_EVENTS); sent < last; sent++) {
+            long last = Math.min(due, sent + Sender.MOST_EVENTS);
+            awaitTurn(last - sent);
+            for (; sent < last; sent++) {
                 traffic.read(share.index(sent), event);
                 event.makeNoOlderThan(oldest);
                 sender.add(event);
             }
             var _ = sender.send();
         }
+    }
+
+    private void awaitTurn(long events) throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(nextSendNanos - System.nanoTime());
+        nextSendNanos = Math.max(nextSendNanos, System.nanoTime() - BURST_NANOS)
+                + (long) (load.nanosFor(events * share.parts()) / CATCHING_UP);
     }
 }

@@ -5,6 +5,7 @@ import hushcount.generator.Pace;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.stream.IntStream;
 
 /** Tells the conductor how far the producers are, from the cluster's totals of verdicts. */
 final class Intake {
@@ -42,7 +43,7 @@ final class Intake {
         Deadline quiet = Deadline.after(answered == 0 ? START_PATIENCE : QUIET);
         while (true) {
             long before = answered;
-            answered = total(0) + total(1);
+            answered = IntStream.rangeClosed(0, (int) pace.length().toDays()).mapToLong(this::total).sum();
             if (answered + lost >= wanted) {
                 return;
             }
@@ -56,7 +57,8 @@ final class Intake {
         }
     }
 
-    private long due(int minutes) {
+    /** The events of the run's first minutes. */
+    long due(int minutes) {
         return pace.dueBefore(Duration.ofMinutes(minutes).toNanos());
     }
 

@@ -32,15 +32,14 @@ final class Sample {
     record Key(String track, String region) {}
 
     Sample(Traffic traffic) {
-        long[] drawn = drawLargestFirst(traffic);
-        int size = Math.min(KEYS, drawn.length);
-        int large = size / 2;
-        keys = IntStream.range(0, size)
-                .mapToLong(n -> drawn[
-                        n < large ? n : large + (int) ((long) (n - large) * (drawn.length - large) / (size - large))])
-                .toArray();
+        this(traffic, spread(drawLargestFirst(traffic)));
+    }
+
+    /** Numbers other keys in the same way: at most 32,767 different ones. */
+    Sample(Traffic traffic, long[] keys) {
+        this.keys = keys;
         Arrays.fill(table, (short) NONE);
-        for (short number = 0; number < size; number++) {
+        for (short number = 0; number < keys.length; number++) {
             table[place(keys[number])] = number;
         }
         EventText text = new EventText(traffic.model());
@@ -48,6 +47,15 @@ final class Sample {
                 .mapToObj(key -> new Key(
                         text.trackId((int) (key >>> REGION_BITS)), Regions.code((int) key & ((1 << REGION_BITS) - 1))))
                 .toList();
+    }
+
+    private static long[] spread(long[] drawn) {
+        int size = Math.min(KEYS, drawn.length);
+        int large = size / 2;
+        return IntStream.range(0, size)
+                .mapToLong(n -> drawn[
+                        n < large ? n : large + (int) ((long) (n - large) * (drawn.length - large) / (size - large))])
+                .toArray();
     }
 
     private static long[] drawLargestFirst(Traffic traffic) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -67,6 +68,7 @@ public final class LocalCluster implements AutoCloseable {
         private final Path dir;
         private final boolean temporary;
         private int nodes = 3;
+        private IntFunction<String> zoneOf = _ -> "";
         private @Nullable Integer port;
         private Settings settings = Settings.DEFAULT;
         private @Nullable Ceiling ceiling;
@@ -85,6 +87,12 @@ public final class LocalCluster implements AutoCloseable {
                 throw Failure.misuse("--nodes must be from 1 to " + MOST_NODES);
             }
             nodes = count;
+            return this;
+        }
+
+        /** Deals the nodes to so many zones in turn. */
+        public Builder zones(int count) {
+            zoneOf = node -> "z" + (node % count + 1);
             return this;
         }
 
@@ -155,7 +163,7 @@ public final class LocalCluster implements AutoCloseable {
         private List<NodeAddress> addresses() {
             int first = port == null ? FreePorts.find(nodes) : port;
             List<NodeAddress> addresses = IntStream.range(0, nodes)
-                    .mapToObj(i -> new NodeAddress("n" + (i + 1), Hosts.LOOPBACK, first + i * Hosts.PORTS_APART, ""))
+                    .mapToObj(i -> new NodeAddress("n" + (i + 1), Hosts.LOOPBACK, first + i * Hosts.PORTS_APART, zoneOf.apply(i)))
                     .toList();
             // The ports are the cluster's for good, so a clash must show before anything is written.
             addresses.forEach(FreePorts::require);

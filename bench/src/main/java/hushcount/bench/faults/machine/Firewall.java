@@ -5,6 +5,8 @@ import hushcount.cli.local.LocalNode;
 import java.io.IOException;
 import java.net.NetworkInterface;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Drops calls between local nodes. It takes root, nftables, and a network namespace with only loopback, so that the
@@ -15,7 +17,7 @@ public final class Firewall implements AutoCloseable {
 
     public Firewall() throws IOException {
         if (!hasOnlyLoopback()) {
-            throw new Failure("dropping calls takes a network of the checker's own: run it through bench/ordeals");
+            throw new Failure("dropping calls takes a network of its own: run it through bench/ordeals or bench/day");
         }
         Disks.run("nft", "add table " + TABLE + " { chain calls { type filter hook output priority 0; }; }");
     }
@@ -39,16 +41,29 @@ public final class Firewall implements AutoCloseable {
         drop("meta skgid " + groupOf(caller), callee);
     }
 
+    /** Parts these nodes from all others and from clients. They must run under their {@link #marking}s. */
+    public void cutOff(List<LocalNode> nodes) throws IOException {
+        String groups = setOf(nodes, node -> String.valueOf(groupOf(node)));
+        String ports = setOf(nodes, node -> node.address().port() + "-" + node.address().peerPort());
+        drop("meta skgid != " + groups + " tcp dport " + ports);
+        drop("meta skgid " + groups + " tcp dport != " + ports + " tcp sport != " + ports);
+    }
+
+    private static String setOf(List<LocalNode> nodes, Function<LocalNode, String> element) {
+        return nodes.stream().map(element).collect(Collectors.joining(", ", "{ ", " }"));
+    }
+
     @Override
     public void close() throws IOException {
         Disks.run("nft", "delete table " + TABLE);
     }
 
     private static void drop(String match, LocalNode callee) throws IOException {
-        Disks.run(
-                "nft",
-                "add rule " + TABLE + " calls " + match + " tcp dport "
-                        + callee.address().peerPort() + " drop");
+        drop(match + " tcp dport " + callee.address().peerPort());
+    }
+
+    private static void drop(String match) throws IOException {
+        Disks.run("nft", "add rule " + TABLE + " calls " + match + " drop");
     }
 
     private static int groupOf(LocalNode node) {

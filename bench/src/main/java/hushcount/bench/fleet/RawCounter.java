@@ -1,0 +1,54 @@
+package hushcount.bench.fleet;
+
+import hushcount.generator.Event;
+import hushcount.generator.load.Sender;
+import hushcount.wire.Verdicts;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps one producer's {@link RawCounts}, by the events' own minutes. For one thread. */
+final class RawCounter {
+    private static final long FIRST_MINUTE = DayLoad.MIDNIGHT.getEpochSecond() / 60;
+
+    private final List<Poll> polls;
+    private final List<RawCounts> days;
+
+    RawCounter(List<Poll> polls) {
+        this.polls = polls;
+        days = polls.stream()
+                .map(poll -> new RawCounts(
+                        List.of(new int[Poll.MOMENTS + 1][poll.keys().keys().size()])))
+                .toList();
+    }
+
+    Sender around(Sender sender) {
+        return new Sender() {
+            @Override
+            public void add(Event event) {
+                count(event);
+                sender.add(event);
+            }
+
+            @Override
+            public CompletableFuture<Verdicts> send() throws InterruptedException {
+                return sender.send();
+            }
+        };
+    }
+
+    void count(Event event) {
+        int minute = (int) Math.max(0, event.timeMillis() / 60_000 - FIRST_MINUTE);
+        int day = minute / DayLoad.DAY_MINUTES;
+        if (event.resent() || day >= polls.size()) {
+            return;
+        }
+        int key = polls.get(day).keys().numberOf(Sample.keyOf(event));
+        if (key != Sample.NONE) {
+            days.get(day).byMoment().get(Poll.firstMomentWith(minute % DayLoad.DAY_MINUTES))[key]++;
+        }
+    }
+
+    List<RawCounts> days() {
+        return days;
+    }
+}
