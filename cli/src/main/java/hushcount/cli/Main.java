@@ -11,6 +11,7 @@ import hushcount.cli.api.StandardOutput;
 import hushcount.cli.api.Times;
 import hushcount.cli.demo.DemoCommand;
 import hushcount.cli.generate.GenerateCommand;
+import hushcount.cli.local.TrainCommand;
 import hushcount.cli.local.UpCommand;
 import hushcount.cli.plan.PlanCommand;
 import hushcount.cli.read.ExportCommand;
@@ -54,6 +55,7 @@ public final class Main {
             GenerateCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            TrainCommand.class,
             SendCommand.class,
             ReplayCommand.class,
             PlanCommand.class,
