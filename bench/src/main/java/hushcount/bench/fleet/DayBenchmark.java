@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ public final class DayBenchmark implements Callable<Integer> {
     private String scale = "0.0002";
 
     @Option(names = "--shape", description = "A shape of 'hushcount generate'.")
-    private String shape = "tidewell";
+    private String shape = "tidewell-fans";
 
     @Option(names = "--days", description = "Whole days. The faults strike on the last.")
     private int days = 1;
@@ -77,7 +78,7 @@ public final class DayBenchmark implements Callable<Integer> {
                 .zones(ZONES)
                 .tls()
                 .settings(SettingsToml.parse(config == null ? defaultSettings() : Files.readString(config)))
-                .testClock(DayLoad.MIDNIGHT.minusSeconds(60))
+                .testClock(Instant.parse(DayLoad.CLOCK_START))
                 .start()) {
             try {
                 return run(cluster, faults);

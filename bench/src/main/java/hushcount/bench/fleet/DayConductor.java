@@ -11,6 +11,11 @@ import hushcount.generator.Pace;
 import hushcount.generator.Traffic;
 import hushcount.server.identity.Role;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import hushcount.cli.api.CatalogueUpload;
+import hushcount.generator.CatalogueLines;
+import hushcount.generator.Model;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,8 +40,8 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "conduct",
-        description = "Moves the clock of a cluster made with --test-clock 2026-03-04T23:59:00Z through the day, and"
-                + " reads every release as it comes and again from the archive.")
+        description = "Moves the clock of a cluster made with --test-clock " + DayLoad.CLOCK_START + " through the days, with"
+                + " the shape's catalogue, and reads every release as it comes and again from the archive.")
 final class DayConductor implements Callable<Integer> {
     /** How many ended minutes may be unpublished or unread. */
     private static final int READER_SLACK = 4;
@@ -79,8 +84,13 @@ final class DayConductor implements Callable<Integer> {
         List<Poll> polls = Poll.ofDays(traffic, load.days());
         Api.Response latest = nodes.ask(Latest::ask);
         if (latest.headers().firstValue("Hushcount-Test").isEmpty() || latest.status() != 404) {
-            throw new Failure("the day needs a new cluster, made with --test-clock 2026-03-04T23:59:00Z");
+            throw new Failure("the day needs a new cluster, made with --test-clock " + DayLoad.CLOCK_START);
         }
+        if (traffic.model().discography().isPresent()) {
+            storeCatalogue(traffic.model());
+        }
+        setClock(nodes, load.span().minute(-1));
+        Analyst.await(nodes, load.span().minute(-2));
         beganNanos = System.nanoTime();
         boolean finished = false;
         try {
@@ -103,6 +113,19 @@ final class DayConductor implements Callable<Integer> {
             save(analyst, finished);
         }
         return 0;
+    }
+
+    private void storeCatalogue(Model model) throws IOException {
+        int firstDay = (int) Duration.between(Instant.EPOCH, DayLoad.MIDNIGHT).toDays();
+        Path file = Files.createTempFile("catalogue", ".csv");
+        try {
+            try (Writer writer = Files.newBufferedWriter(file)) {
+                new CatalogueLines(model, firstDay, firstDay + load.days()).writeTo(writer);
+            }
+            CatalogueUpload.send(connection.api(Role.OPERATOR), file, Map.of());
+        } finally {
+            Files.delete(file);
+        }
     }
 
     private void moveClock(Nodes nodes, Pace pace, Future<Void> reading) throws InterruptedException, ExecutionException {

@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 /** The options that every machine of a day's run must share. */
 final class DayLoad {
     static final Instant MIDNIGHT = Instant.parse("2026-03-05T00:00:00Z");
+    /** Before the first day's plan is frozen, so that it can take the catalogue in. */
+    static final String CLOCK_START = "2026-03-04T22:50:00Z";
+
     static final int DAY_MINUTES = 1440;
     /** The load goes on after the last day, until that is past the lateness and its listeners are forgotten. */
     private static final int MINUTES_AFTER = 70;
@@ -20,8 +23,8 @@ final class DayLoad {
     @Option(
             names = "--shape",
             converter = Amounts.ShapeName.class,
-            description = "A shape of 'hushcount generate' (default: tidewell).")
-    private Shape shape = Shape.TIDEWELL;
+            description = "A shape of 'hushcount generate' (default: tidewell-fans).")
+    private Shape shape = Shape.TIDEWELL_FANS;
 
     @Option(
             names = "--scale",
