@@ -12,10 +12,11 @@ import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.fleet.RecoveryBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
+import hushcount.bench.ledger.JudgingOnceBenchmark;
+import hushcount.bench.ledger.OpeningBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
-import hushcount.bench.slots.SlotsBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -44,7 +45,6 @@ import picocli.CommandLine.ScopeType;
             InterfacesBenchmark.class,
             JudgingOnceBenchmark.class,
             LedgerBenchmark.class,
-            LedgerFilesBenchmark.class,
             ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
@@ -54,7 +54,7 @@ import picocli.CommandLine.ScopeType;
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
             SimulateBenchmark.class,
-            SlotsBenchmark.class,
+            OpeningBenchmark.class,
             TallyCheck.class,
             UpgradeBenchmark.class,
         })

@@ -203,6 +203,11 @@ public final class ShardFiles implements AutoCloseable {
         return sum(day -> day.layout().tailBytes());
     }
 
+    /** The part of {@link #tailBytes} that checkpoints should have taken in by now. It is about 0 while they keep up. */
+    public long overdueBytes() {
+        return sum(day -> day.layout().overdueBytes(limits));
+    }
+
     /** Without the files that only a snapshot still holds. */
     public long diskBytes() {
         return sum(StoredDay::diskBytes);

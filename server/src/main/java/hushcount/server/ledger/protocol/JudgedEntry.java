@@ -4,6 +4,7 @@ import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Stamp;
+import hushcount.wire.Varint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,8 +27,6 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
     /** Entries of versions 1, 2 and 4 hold events that are yet to be judged. */
     private static final int VERSION = 3;
 
-    private static final int USUAL_HEAD_BYTES = 64;
-
     /** What the entry's events add to one day. */
     public record DayPart(int day, Rows rows, Effects effects) {
         /** A log gives zeros for effects whose key it has destroyed. No real effect is all zeros, since it has charged or tallied. */
@@ -41,20 +40,27 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
             return effects.count() * effects.size();
         }
 
-        int bytes() {
-            return rows.length() + effectBytes();
+        private int bytes() {
+            return Varint.size(day)
+                    + Varint.size(effects.count())
+                    + Varint.size(effects.size())
+                    + Varint.size(rows.length())
+                    + rows.length()
+                    + effectBytes();
         }
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter(USUAL_HEAD_BYTES
-                + stamps.size() * 2 * Long.BYTES
-                + days.stream().mapToInt(DayPart::bytes).sum());
-        position.writeTo(out.writeByte(VERSION));
-        advance.writeTo(out);
-        out.writeVarint(stamps.size());
-        stamps.forEach(stamp -> out.writeLong(stamp.producer()).writeLong(stamp.number()));
-        out.writeVarint(days.size());
+        ByteWriter head = new ByteWriter();
+        position.writeTo(head.writeByte(VERSION));
+        advance.writeTo(head);
+        head.writeVarint(stamps.size());
+        stamps.forEach(stamp -> head.writeLong(stamp.producer()).writeLong(stamp.number()));
+        head.writeVarint(days.size());
+        // An array of the exact size spares a copy of the whole entry.
+        ByteWriter out = new ByteWriter(
+                head.size() + days.stream().mapToInt(DayPart::bytes).sum());
+        out.writeRaw(head.array(), 0, head.size());
         for (DayPart part : days) {
             out.writeVarint(part.day).writeVarint(part.effects.count()).writeVarint(part.effects.size());
             out.writeBytes(part.rows.bytes(), part.rows.offset(), part.rows.length());
@@ -62,7 +68,7 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
         for (DayPart part : days) {
             out.writeRaw(part.effects.bytes(), part.effects.offset(), part.effectBytes());
         }
-        return out.toByteArray();
+        return out.array();
     }
 
     /** Whether the bytes are such an entry, and not one of an older kind. */

@@ -1,11 +1,14 @@
-package hushcount.bench;
+package hushcount.bench.ledger;
 
+import hushcount.bench.Figures;
+import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.protocol.Committed;
+import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.protocol.Judging;
 import hushcount.server.ledger.protocol.Request;
@@ -21,45 +24,64 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
 
-/** A leader, a warm follower and a cold one on the calling thread, without Raft or an outbox. Each one's work is timed apart. */
+/** A leader and two followers on the calling thread, without Raft or an outbox. Each one's work is timed apart. */
 final class ThreeCopies implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final Copy leader;
-    final Copy warm;
     final Copy cold;
+    final Copy warm;
     long loggedBytes;
 
     private final Genesis genesis;
     private final Deque<byte[]> proposed = new ArrayDeque<>();
     private final List<Copy> copies = new ArrayList<>();
 
+    enum Phase {
+        /** From a batch to its entry. */
+        JUDGE,
+        LOOK_UP,
+        /** Checking an entry, summing its rows, and keeping its effects for the next run. */
+        APPLY,
+        /** Keeping open slots up to date, by replaying effects and opening newer checkpoints. */
+        REFRESH,
+        /** Runs and checkpoints. */
+        UPKEEP,
+        SNAPSHOT
+    }
+
     private interface Work {
         void run() throws IOException;
     }
 
-    ThreeCopies(Genesis genesis, Origin origin, Path folder) throws IOException {
+    ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers) throws IOException {
         this.genesis = genesis;
         leader = new Copy(origin, folder.resolve("leader"), InlineHost.ROOM_FOR_ALL_SLOTS);
-        warm = new Copy(origin, folder.resolve("warm"), InlineHost.ROOM_FOR_ALL_SLOTS);
         cold = new Copy(origin, folder.resolve("cold"), 0);
-        copies.addAll(List.of(leader, warm, cold));
+        warm = new Copy(origin, folder.resolve("warm"), InlineHost.ROOM_FOR_ALL_SLOTS);
+        copies.addAll(withFollowers ? List.of(leader, cold, warm) : List.of(leader));
     }
 
     /** Returns once the request is answered, and every copy has done all its upkeep. */
-    void submit(Request request) {
-        leader.time(() -> leader.judging.submit(request));
+    void submit(Request request, Consumer<byte[]> logReader) {
+        leader.time(Phase.JUDGE, () -> leader.judging.submit(request));
         for (byte[] entry = proposed.poll(); entry != null; entry = proposed.poll()) {
-            byte[] logged = entry;
             loggedBytes += entry.length;
-            copies.forEach(copy -> copy.time(() -> copy.apply(logged)));
+            for (Copy copy : copies) {
+                copy.apply(entry);
+            }
+            logReader.accept(entry);
         }
     }
 
     void takeSnapshots() {
-        copies.forEach(copy -> copy.time(copy::takeSnapshot));
+        copies.forEach(copy -> copy.time(Phase.SNAPSHOT, copy::takeSnapshot));
     }
 
     @Override
@@ -73,11 +95,11 @@ final class ThreeCopies implements AutoCloseable {
     final class Copy {
         final Judging judging;
         final ShardFiles files;
-        long nanos;
 
         private final Path snapshot;
         private final InlineHost host;
         private final Committed committed;
+        private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
 
         private Copy(Origin origin, Path folder, long allowance) throws IOException {
             host = new InlineHost(proposed::add, allowance);
@@ -92,17 +114,31 @@ final class ThreeCopies implements AutoCloseable {
                     genesis.countKey(), host, LedgerLimits.DEFAULT.judging(), committed.commit(files.reading()));
         }
 
-        private void apply(byte[] bytes) throws IOException {
+        long nanos() {
+            return nanos.values().stream().mapToLong(Long::longValue).sum();
+        }
+
+        Figures nanosByPhase(long events) {
+            Figures figures = new Figures().put("all", nanos() / events);
+            nanos.forEach((phase, sum) -> figures.put(phase.name().toLowerCase(Locale.ROOT), sum / events));
+            return figures;
+        }
+
+        private void apply(byte[] bytes) {
             JudgedEntry entry = JudgedEntry.decode(bytes);
-            committed
-                    .apply(entry)
-                    .orElseThrow()
-                    .effects()
-                    .forEach(part -> files.append(part.day(), part.calibration(), part.effects()));
-            judging.applied(entry, committed.commit(files.reading()));
-            while (files.work()) {
-                judging.filesChanged(committed.commit(files.reading()));
-            }
+            time(
+                    Phase.APPLY,
+                    () -> committed
+                            .apply(entry)
+                            .orElseThrow()
+                            .effects()
+                            .forEach(part -> files.append(part.day(), part.calibration(), part.effects())));
+            time(Phase.REFRESH, () -> judging.applied(entry, committed.commit(files.reading())));
+            time(Phase.UPKEEP, () -> {
+                while (files.work()) {
+                    judging.filesChanged(committed.commit(files.reading()));
+                }
+            });
         }
 
         private void takeSnapshot() throws IOException {
@@ -114,15 +150,23 @@ final class ThreeCopies implements AutoCloseable {
         }
 
         /** With the reads that the work starts. */
-        private void time(Work work) {
+        private void time(Phase phase, Work work) {
+            timeAlone(phase, work);
+            host.runTasks((task, kind) -> {
+                boolean isLookUp = kind == Host.Task.Kind.LOOK_UP;
+                timeAlone(isLookUp ? Phase.LOOK_UP : Phase.REFRESH, task::run);
+                timeAlone(isLookUp ? Phase.JUDGE : Phase.REFRESH, task::finish);
+            });
+        }
+
+        private void timeAlone(Phase phase, Work work) {
             long start = THREADS.getCurrentThreadCpuTime();
             try {
                 work.run();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            host.runTasks();
-            nanos += THREADS.getCurrentThreadCpuTime() - start;
+            nanos.merge(phase, THREADS.getCurrentThreadCpuTime() - start, Long::sum);
         }
     }
 }
