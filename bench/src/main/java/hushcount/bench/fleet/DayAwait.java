@@ -34,7 +34,8 @@ final class DayAwait implements Callable<Integer> {
         while (!Latest.hasReached(nodes.ask(Latest::ask), time) || !isWhole(nodes.ask(api -> api.get("/v1/status")))) {
             Deadline.sleep(PAUSE);
         }
-        System.err.println("whole at " + nodes.ask(Latest::ask).require().required("minute").asString());
+        System.err.println("whole at "
+                + nodes.ask(Latest::ask).require().required("minute").asString());
         return 0;
     }
 
@@ -47,7 +48,8 @@ final class DayAwait implements Callable<Integer> {
                         .valueStream()
                         .allMatch(node -> node.required("state").asString().equals("up")
                                 || node.required("ledger_copies").asInt()
-                                                + node.required("counter_copies").asInt()
+                                                + node.required("counter_copies")
+                                                        .asInt()
                                         == 0);
     }
 }

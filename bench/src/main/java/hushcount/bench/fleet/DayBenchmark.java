@@ -1,31 +1,22 @@
 package hushcount.bench.fleet;
 
 import hushcount.bench.Figures;
-import hushcount.bench.Latest;
-import hushcount.bench.Processes;
-import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
-import hushcount.cli.local.LocalCluster;
-import hushcount.cli.local.LocalNode;
-import hushcount.server.identity.Role;
-import hushcount.server.store.Directories;
 import hushcount.cli.generate.Amounts;
+import hushcount.cli.local.LocalCluster;
 import hushcount.server.settings.SettingsToml;
-import java.nio.file.Files;
-import java.util.EnumSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
-import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -101,8 +92,8 @@ public final class DayBenchmark implements Callable<Integer> {
         }
         Path out = cluster.directory().resolve("results");
         String dir = "--dir=" + cluster.directory();
-        List<String> shared =
-                List.of(dir, "--out=" + out, "--scale=" + scale, "--shape=" + shape, "--days=" + days, "--rate=" + rate);
+        List<String> shared = List.of(
+                dir, "--out=" + out, "--scale=" + scale, "--shape=" + shape, "--days=" + days, "--rate=" + rate);
         List<CompletableFuture<Integer>> producers = Stream.of("0/2", "1/2")
                 .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                 .toList();

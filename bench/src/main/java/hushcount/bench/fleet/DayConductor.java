@@ -4,34 +4,34 @@ import hushcount.bench.Figures;
 import hushcount.bench.Gauges;
 import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
+import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.generator.CatalogueLines;
+import hushcount.generator.Model;
 import hushcount.generator.Pace;
 import hushcount.generator.Traffic;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
-import hushcount.cli.api.CatalogueUpload;
-import hushcount.generator.CatalogueLines;
-import hushcount.generator.Model;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,8 +40,9 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "conduct",
-        description = "Moves the clock of a cluster made with --test-clock " + DayLoad.CLOCK_START + " through the days, with"
-                + " the shape's catalogue, and reads every release as it comes and again from the archive.")
+        description =
+                "Moves the clock of a cluster made with --test-clock " + DayLoad.CLOCK_START + " through the days, with"
+                        + " the shape's catalogue, and reads every release as it comes and again from the archive.")
 final class DayConductor implements Callable<Integer> {
     /** How many ended minutes may be unpublished or unread. */
     private static final int READER_SLACK = 4;
@@ -128,7 +129,8 @@ final class DayConductor implements Callable<Integer> {
         }
     }
 
-    private void moveClock(Nodes nodes, Pace pace, Future<Void> reading) throws InterruptedException, ExecutionException {
+    private void moveClock(Nodes nodes, Pace pace, Future<Void> reading)
+            throws InterruptedException, ExecutionException {
         Intake intake = new Intake(nodes, pace);
         setClock(nodes, load.span().first());
         long began = System.nanoTime();
@@ -229,6 +231,7 @@ final class DayConductor implements Callable<Integer> {
 
     private void save(Analyst analyst, boolean finished) throws IOException {
         new RunFiles(out)
-                .writeObserver(new Conducted(load.describe(), load.days(), finished, figures.json(), hours, analyst.published(), polled));
+                .writeObserver(new Conducted(
+                        load.describe(), load.days(), finished, figures.json(), hours, analyst.published(), polled));
     }
 }

@@ -62,7 +62,8 @@ final class DayLoad {
     Traffic traffic() {
         Model model = new Model(shape.scaled(scale), 1);
         long start = MIDNIGHT.toEpochMilli();
-        return new Traffic(model, Pace.natural(model, start, Duration.ofMinutes(span().minutes())), Quirks.USUAL, start);
+        return new Traffic(
+                model, Pace.natural(model, start, Duration.ofMinutes(span().minutes())), Quirks.USUAL, start);
     }
 
     String describe() {

@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.Callable;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -75,7 +75,14 @@ final class DayProducer implements Callable<Integer> {
             client.abort();
             new RunFiles(out)
                     .writeProducer(
-                            share, new Summary(load.describe(), share.parts(), mostMinutesBehind, keeper.books(), hourly.hours(), raw.days()));
+                            share,
+                            new Summary(
+                                    load.describe(),
+                                    share.parts(),
+                                    mostMinutesBehind,
+                                    keeper.books(),
+                                    hourly.hours(),
+                                    raw.days()));
         }
         return 0;
     }

@@ -1,19 +1,19 @@
 package hushcount.bench.fleet;
 
 import hushcount.bench.Figures;
+import hushcount.bench.fleet.ClusterHour.Times;
 import hushcount.bench.fleet.DayConductor.Conducted;
 import hushcount.bench.fleet.DayProducer.Summary;
 import hushcount.cli.api.Table;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
-import hushcount.bench.fleet.ClusterHour.Times;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "report", description = "Merges a run's files into a table by hour, and checks the counts.")
 final class DayReport implements Callable<Integer> {
@@ -44,7 +44,9 @@ final class DayReport implements Callable<Integer> {
                 "most_minutes_behind",
                 summaries.stream().mapToLong(Summary::mostMinutesBehind).max().orElseThrow());
         for (int day = 0; day < conducted.polled().size(); day++) {
-            figures.put("day_" + (day + 1), day(day, hours, summaries, conducted.polled().get(day)));
+            figures.put(
+                    "day_" + (day + 1),
+                    day(day, hours, summaries, conducted.polled().get(day)));
         }
         List<Books> books = summaries.stream().map(Summary::books).toList();
         Reconciliation reconciliation = new Reconciliation(

@@ -43,7 +43,9 @@ final class Intake {
         Deadline quiet = Deadline.after(answered == 0 ? START_PATIENCE : QUIET);
         while (true) {
             long before = answered;
-            answered = IntStream.rangeClosed(0, (int) pace.length().toDays()).mapToLong(this::total).sum();
+            answered = IntStream.rangeClosed(0, (int) pace.length().toDays())
+                    .mapToLong(this::total)
+                    .sum();
             if (answered + lost >= wanted) {
                 return;
             }

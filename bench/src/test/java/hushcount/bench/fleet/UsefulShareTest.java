@@ -51,7 +51,9 @@ class UsefulShareTest {
             double all = 0;
             double useful = 0;
             for (var key : minutesByKey.entrySet()) {
-                long raw = key.getValue().stream().filter(minute -> minute <= release).count();
+                long raw = key.getValue().stream()
+                        .filter(minute -> minute <= release)
+                        .count();
                 all += raw;
                 useful += raw >= RIGHT_FROM ? raw : 0;
                 if (raw >= LISTED_FROM && polled.numberOf(key.getKey()) != Sample.NONE) {

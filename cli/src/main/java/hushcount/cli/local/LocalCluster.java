@@ -163,7 +163,8 @@ public final class LocalCluster implements AutoCloseable {
         private List<NodeAddress> addresses() {
             int first = port == null ? FreePorts.find(nodes) : port;
             List<NodeAddress> addresses = IntStream.range(0, nodes)
-                    .mapToObj(i -> new NodeAddress("n" + (i + 1), Hosts.LOOPBACK, first + i * Hosts.PORTS_APART, zoneOf.apply(i)))
+                    .mapToObj(i -> new NodeAddress(
+                            "n" + (i + 1), Hosts.LOOPBACK, first + i * Hosts.PORTS_APART, zoneOf.apply(i)))
                     .toList();
             // The ports are the cluster's for good, so a clash must show before anything is written.
             addresses.forEach(FreePorts::require);

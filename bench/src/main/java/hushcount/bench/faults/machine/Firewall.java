@@ -44,7 +44,8 @@ public final class Firewall implements AutoCloseable {
     /** Parts these nodes from all others and from clients. They must run under their {@link #marking}s. */
     public void cutOff(List<LocalNode> nodes) throws IOException {
         String groups = setOf(nodes, node -> String.valueOf(groupOf(node)));
-        String ports = setOf(nodes, node -> node.address().port() + "-" + node.address().peerPort());
+        String ports = setOf(
+                nodes, node -> node.address().port() + "-" + node.address().peerPort());
         drop("meta skgid != " + groups + " tcp dport " + ports);
         drop("meta skgid " + groups + " tcp dport != " + ports + " tcp sport != " + ports);
     }
