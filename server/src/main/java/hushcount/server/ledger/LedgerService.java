@@ -4,9 +4,9 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.Space;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
-import hushcount.server.ledger.state.Ledger;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -17,7 +17,6 @@ import hushcount.server.shuffle.feed.PeerFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.NodeMemory;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's ledgers: joins their parts, and has the thread that keeps the right copies and may wait for the disk. {@link
- * Leads} and {@link Splits} have one each.
+ * Leads} has one that never waits.
  */
 public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
@@ -55,24 +54,19 @@ public final class LedgerService implements AutoCloseable {
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
-    private final LoadGuard loads;
     private final DiskGuard disk;
-    private final Scratch ids;
-    private final Optional<JudgingOnce> once;
+    private final Upgrade upgrade;
+    private final OlderDaySweeper sweeper;
+    private final JudgingOnce once;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
-    private final Splits splits;
     private final PeerCapacity room;
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
 
-    /**
-     * Starts at once. The directory must be on the same file system as Raft's, which links to files in it.
-     *
-     * @param judgeOnce see {@link LedgerLimits#ifSwitchedOn}
-     */
+    /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
             Environment env,
             Genesis genesis,
@@ -82,7 +76,7 @@ public final class LedgerService implements AutoCloseable {
             ClusterView cluster,
             ClusterClock clock,
             DiskGuard disk,
-            Optional<LedgerLimits> judgeOnce,
+            LedgerLimits limits,
             PrometheusRegistry registry) {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
@@ -101,32 +95,26 @@ public final class LedgerService implements AutoCloseable {
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
+                        .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
-                        .filter(copy -> !copy.lacksMemoryToLead(capacity) && !copy.machine.isWarmingUp())
+                        .filter(copy -> !copy.machine.isWarmingUp())
                         .map(copy -> copy.replica));
-        splits = new Splits(env, peers.self(), copies, cluster, clock);
-        NeededCopies needed = new NeededCopies(env, peers.self(), new PeerLoads(env, peers, copies.values())::stage);
-        loads = new LoadGuard(env, needed, capacity::memory, capacity::survivableBytes);
         this.disk = disk;
-        ids = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
-        leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
-        once = judgeOnce.map(
-                limits -> new JudgingOnce(env, genesis, limits, raft, cluster, clock, directory, copies.values()));
+        upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
+        leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
+        RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
+        once = new JudgingOnce(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
-                (origin, shard, folder) -> once.isPresent()
-                        ? once.get().newMachine(origin, shard, folder, surroundings, ids, mostUndoBytes())
-                        : new LedgerMachine(env, genesis, origin, shard, folder, ids, surroundings, mostUndoBytes()),
+                (origin, shard, folder) -> once.newMachine(origin, shard, folder, surroundings, upgrade),
                 peers.self(),
                 fitness,
-                needed,
                 directory,
                 raft,
                 copies,
-                surroundings,
                 leads::wake);
+        sweeper = new OlderDaySweeper(env, raft, replicas, remembered, upgrade.forErasers(genesis));
         intake = new Intake(
                 cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
         peers.register(PeerMethod.INGEST, this::ingest);
@@ -161,9 +149,12 @@ public final class LedgerService implements AutoCloseable {
                                 && copy.leader().isPresent());
     }
 
-    /** See {@link NodeReport#roomBytes}. */
-    public long roomBytes() {
-        return capacity.roomBytes();
+    /** See {@link NodeReport#room}. */
+    public Space room() {
+        long slotBytes = copies.values().stream()
+                .mapToLong(copy -> copy.machine.slotBytes())
+                .sum();
+        return new Space(Math.max(0, memory().roomBytes() + slotBytes), capacity.diskRoomBytes());
     }
 
     /** The memory that this node's copies take for their listeners. */
@@ -172,7 +163,7 @@ public final class LedgerService implements AutoCloseable {
     }
 
     public NodeMemory memory() {
-        return loads.memory();
+        return capacity.memory();
     }
 
     /** The node's counters need memory too, and only refusing events stops them from growing. */
@@ -208,6 +199,7 @@ public final class LedgerService implements AutoCloseable {
     @Override
     public void close() throws IOException {
         upkeep.close();
+        sweeper.close();
         replicas.prepareToStop();
         leads.close();
         feed.close();
@@ -216,8 +208,7 @@ public final class LedgerService implements AutoCloseable {
             copy.proposer.close();
             copy.machine.close();
         }
-        splits.close();
-        once.ifPresent(JudgingOnce::close);
+        once.close();
     }
 
     private boolean isUnderMaintenance(String node) {
@@ -234,11 +225,7 @@ public final class LedgerService implements AutoCloseable {
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        ids.forgetFailure();
-        loads.review(copies.values().stream()
-                .filter(copy -> copy.inMemory().isPresent())
-                .toList());
-        divideMemory();
+        once.divideMemory(capacity.memory());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -257,18 +244,10 @@ public final class LedgerService implements AutoCloseable {
             }
         }
         replicas.follow(view);
+        upgrade.guardMemory(copies);
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
-    }
-
-    private void divideMemory() {
-        once.ifPresent(shards -> shards.divideMemory(capacity.memory()));
-    }
-
-    /** A node writes one snapshot at a time. */
-    private long mostUndoBytes() {
-        return Math.min(env.maxHeapBytes() / 16, 512 << 20);
     }
 
     private List<Integer> shardsBehind() {
@@ -288,22 +267,19 @@ public final class LedgerService implements AutoCloseable {
         return capacity.hasMemory()
                 ? List.of()
                 : copies.values().stream()
-                        .filter(copy -> copy.inMemory().isPresent() && !copy.machine.storesOnly())
+                        .filter(copy -> copy.machine.judgesAsItApplies())
                         .map(copy -> copy.shard.id())
                         .toList();
     }
 
     private void measure() {
-        if (loads.keepsAShardWaiting()) {
-            capacity.makeRoomForLoad();
-        }
         capacity.measure(
                 copyBytes(),
                 copies.values().stream()
                         .mapToLong(copy -> copy.machine.imageBytes())
                         .summaryStatistics(),
                 copies.values().stream()
-                        .filter(copy -> copy.inMemory().isPresent() && !copy.machine.storesOnly())
+                        .filter(copy -> copy.machine.judgesAsItApplies())
                         .mapToLong(copy -> copy.replica.unappliedBytes())
                         .sum());
         if (capacity.needsShortLogs()) {
@@ -311,7 +287,7 @@ public final class LedgerService implements AutoCloseable {
         }
     }
 
-    private final class Surroundings implements LedgerMachine.Surroundings, EffectsMachine.Surroundings {
+    private final class Surroundings implements EffectsMachine.Surroundings {
         private final RaftHost raft;
 
         Surroundings(RaftHost raft) {
@@ -321,16 +297,6 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void chunkAdded() {
             feedServer.wake();
-        }
-
-        @Override
-        public boolean admitsLoad(int shard, long bytes) {
-            return splits.hasFirstState(shard) || loads.admits(shard, bytes);
-        }
-
-        @Override
-        public void loadEnded(int shard) {
-            loads.release(shard);
         }
 
         @Override
@@ -347,12 +313,12 @@ public final class LedgerService implements AutoCloseable {
         public void mayLead() {
             leads.wake();
             // A new leader's slots come before those of the node's followers.
-            once.ifPresent(_ -> upkeep.wake());
+            upkeep.wake();
         }
 
         @Override
         public void filesGrew() {
-            once.ifPresent(JudgingOnce::filesGrew);
+            once.filesGrew();
         }
 
         @Override
@@ -376,25 +342,9 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
-        public void childBorn(int child, Path snapshot, Ledger state) throws IOException {
-            splits.keepFirstState(child, state);
-            childBorn(child, snapshot);
-        }
-
-        @Override
         public void childBorn(int child, Path snapshot) throws IOException {
             raft.seed(child, snapshot);
             cluster.reportSoon();
-        }
-
-        @Override
-        public boolean holdsChild(int child) throws IOException {
-            return raft.isSeeded(child);
-        }
-
-        @Override
-        public Optional<Ledger> claimFirstState(int child) {
-            return splits.claimFirstState(child);
         }
     }
 }
