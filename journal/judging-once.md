@@ -1,8 +1,7 @@
 # Judging once
 
-**Status.** The new ledger is whole from a producer's batch to the outbox, and runs on real clusters, but only on nodes whose environment has
-`HUSHCOUNT_JUDGE_ONCE=1`. It misses its targets for processor time, by far with light listeners, and its waits have not been measured at size. [What remains](#what-remains) is the list for
-whoever goes on.
+**Status.** This is the only ledger. The one that judged twice remains only to [finish an older format's day](older-day.md). The figures below are those of the first version, and
+[what remains](#what-remains) is at the end.
 
 ## The problem
 
@@ -64,9 +63,9 @@ reference gave that refusal at some moment between the question and the answer, 
 | `bench/run faults --seed 1 --duration 5m`, before the log was encrypted | No violation in 11 faults, among them old, damaged, rotten and hung disks, a kill of all, a crash during a move, and a midnight. The shards split from 3 to 6. |
 | `bench/run faults --seed 2`, with ten named faults | No violation. They were a kill at a minute's end, a pause, power loss, a blackout, an empty disk, forgetful ledgers, two kills, a restart beside a dead node, adding a node and draining one. |
 | `JudgingTest -Dseeds=600 -Dsweep=60` | Passes |
-| `StoredLedgersIT` and `StoredFormatsIT -Dlong` with the switch on | Pass unchanged, a folded folder included |
+| `StoredLedgersIT` and `StoredFormatsIT -Dlong` | Pass unchanged, a folded folder included |
 | `LedgerMachineTest`, on Ratis | Takeover, restart, move, rot, split, warm followers, erasure without a leader, and an upgrade through midnight |
-| `LedgerServiceTest` with the switch on | 15 of 17. The other two test storing and loading copies. |
+| All of `bin/test -Dlong`, before the old ledger was deleted | 3,182 passed and 14 failed, none by a fault of this ledger. [They were ported](changed-tests.md#the-ledger-that-judged-twice-is-deleted). |
 
 The simulation's first 24 seeds found one fault. A leader whose node was out of memory refused events for good, since the old cure, making its copy store, does nothing here. Such a leader now hands over.
 
@@ -101,22 +100,9 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
 
 ## What remains
 
-**Before the switch can go**
-
-1. Run the fault checker on more seeds, on five nodes, with `--ordeals` and `--bulk`, and all of `bin/test -Dlong`, with the switch on.
-2. A failed audit stops only the copy that made the checkpoint, and only until its process restarts. The others go on feeding the counters until their own checkpoints. The controller must withhold the release as soon as one copy reports it. No test covers this path yet.
-   No checkpoint is forced at a day's end, so its last effects are erased unaudited, and a quiet shard may never be audited. `RowChecker` skips the rows of tallies, activity and delays, though most follow from the logged cap states.
-3. A start reads the whole snapshot through, id files included, so it cannot meet the targets for a restart. Checking only sizes was tried and taken back: in the simulation a damaged outbox
-   stayed hidden, its copy counted as sound, and `declare-lost` then had no sound survivor. Read the files in the background after a start instead, and report the copy as `starting` until that is done.
-4. An older format's snapshot and log are not encrypted. `UpgradingMachine` erases them only with a leader, and does not fold. It has no guard for memory either, though all three copies now load that day.
-5. A whole shard's files are copied to a member that missed more than the log holds, and copying reads them through. Fetch only those that it lacks.
-6. The controller still plans by the old model. It names a storing copy, which the new machine ignores but the feed avoids, and `status` warns about it. Moves go by `neededBytes` and a rule of thumb for the disk, where they should go by `ShardFiles.diskBytes`. `CapPlanner` and `plan` use `ListenerBytes`.
-7. `status` and the metrics show no backlog. A shard refuses events once its leader, or too many followers for a majority, are behind (`LedgerLimits.isBehind`), but the limits are guesses, and the counters' backlog is not asked.
-8. The privacy audit's `Pipeline`, the planted patches and the proof's section on ledgers describe the old judge. The proof's shared limits must name the two ways in which load can still move an event to a later time:
-   a seal that passes a round whose slots are being opened, and a round being judged at the time of its last request.
-
-**Then delete** `LedgerMachine`, `ShardMachine`, `Copy.inMemory`, `Load`, `LoadGuard`, `NeededCopies`, `PeerLoads`, `Splits`, `SplitCopier`, `Seed`, `Twin`, `StoringPlanner`, `LoadReserves`, the storing
-role in Raft, and `raft.fold`, keeping what a folded folder needs to open. Move `ledger.legacy.table`, `Ledger`, `Judge`, `Days`, `Runs`, `Image` and `Rebuild` into `legacy`. Rewrite `docs/architecture.md` and `docs/replication.md`.
+- Run the fault checker on more seeds, on five nodes, and with `--ordeals` and `--bulk`.
+- `CapPlanner` and `plan` size listeners by the older tables' `ListenerBytes`.
+- `status` and the metrics show no backlog. A shard refuses events once its leader, or too many followers for a majority, are behind (`LedgerLimits.isBehind`), but the limits are guesses, and the counters' backlog is not asked.
 
 **Speed, none of it tried**
 
