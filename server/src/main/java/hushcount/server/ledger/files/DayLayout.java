@@ -24,6 +24,9 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
     private static final double LONGEST_TAIL_SHARE = 1;
     private static final double TAIL_SHARE_AT_MIDNIGHT = 0.2;
 
+    /** Of an image, the part that grows with each effect. The filter has its room in advance. */
+    private static final double LISTS_SHARE = 0.4;
+
     private static final int SLOTS_A_SMALLEST_RUN = 16;
     private static final int LARGEST_RUN_FACTOR = 3;
 
@@ -108,7 +111,7 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
             return TAIL_SHARE_UNDER_SMALL_CAPS;
         }
         Pace newest = slots.stream().map(SlotFiles::pace).max(Comparator.comparingInt(Pace::minute)).orElseThrow();
-        return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome());
+        return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome() * LISTS_SHARE);
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */

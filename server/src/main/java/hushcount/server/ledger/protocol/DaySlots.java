@@ -122,13 +122,19 @@ final class DaySlots {
         List.copyOf(all()).forEach(this::remove);
     }
 
+    boolean hasOpening() {
+        return all().stream().anyMatch(one -> one.opening);
+    }
+
     /** Whether every listener in the range has an open slot. */
     boolean covers(HashRange range) {
-        for (Held one = at(range.first());
-                one != null && one.slot != null;
-                one = at(one.range().last() + 1)) {
-            if (one.range().contains(range.last())) {
-                return true;
+        long next = range.first();
+        for (Slot slot : open) {
+            if (slot.range().contains(next)) {
+                if (slot.range().contains(range.last())) {
+                    return true;
+                }
+                next = slot.range().last() + 1;
             }
         }
         return false;

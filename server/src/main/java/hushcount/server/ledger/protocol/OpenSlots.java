@@ -1,5 +1,6 @@
 package hushcount.server.ledger.protocol;
 
+import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.files.SlotInfo;
@@ -51,13 +52,22 @@ final class OpenSlots {
     }
 
     long bytes() {
-        return placed().stream().mapToLong(one -> one.held.bytes()).sum();
+        long bytes = 0;
+        for (DaySlots day : days()) {
+            for (Held held : day.all()) {
+                bytes += held.bytes();
+            }
+        }
+        return bytes;
     }
 
     /** About the memory that all slots would take. */
     long neededBytes() {
         long bytes = bytes();
         for (DaySlots day : days()) {
+            if (day.covers(recent.newest().standing.range())) {
+                continue;
+            }
             for (SlotInfo info : slotsOf(day)) {
                 bytes += day.at(info.range().first()) == null ? day.bytesWhenOpen(info) : 0;
             }
@@ -126,14 +136,16 @@ final class OpenSlots {
     void tend() {
         HashRange range = recent.newest().standing.range();
         long allowance = host.slotAllowance();
-        evict(allowance, range.first(), false);
-        if (neededBytes() <= allowance && allowance > 0) {
+        if (bytes() > allowance) {
+            evict(allowance, range.first(), false);
+        }
+        if (allowance > 0 && !covers(range) && neededBytes() <= allowance) {
             for (long last = openAt(range.first(), range.last(), false); last != range.last(); ) {
                 last = openAt(last + 1, range.last(), false);
             }
         }
-        if (placed().stream().noneMatch(one -> one.held.opening)) {
-            days().stream().flatMap(this::outdated).findFirst().ifPresent(one -> renew(one, allowance));
+        if (days().stream().noneMatch(DaySlots::hasOpening)) {
+            firstOutdated().ifPresent(one -> renew(one, allowance));
         }
     }
 
@@ -214,12 +226,21 @@ final class OpenSlots {
         }
     }
 
-    private Stream<Placed> outdated(DaySlots day) {
-        Map<HashRange, Long> generations =
-                slotsOf(day).stream().collect(Collectors.toMap(SlotInfo::range, SlotInfo::generation));
-        return day.all().stream()
-                .filter(held -> !Objects.equals(generations.get(held.range()), held.info.generation()))
-                .map(held -> new Placed(day, held));
+    private Optional<Placed> firstOutdated() {
+        for (DaySlots day : days()) {
+            List<SlotInfo> stored = day.all().isEmpty() ? List.of() : slotsOf(day);
+            // Both are in the order of their ranges.
+            int at = 0;
+            for (Held held : day.all()) {
+                while (at < stored.size() && !stored.get(at).range().equals(held.range())) {
+                    at++;
+                }
+                if (at == stored.size() || stored.get(at).generation() != held.info.generation()) {
+                    return Optional.of(new Placed(day, held));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** A checkpoint has repacked the slot, sized its filter and maybe halved it. The old one serves until the new are open. */
