@@ -111,6 +111,7 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
         try (var copies = new ThreeCopies(genesis, origin, folder, !leaderOnly)) {
             var losses = new Losses(calibration, sample);
             play(day, calibration, copies, losses, folder.resolve("leader"));
+            copies.audit(DAY);
             figures(day, copies).put("lost_share_by_key", losses.shares()).print();
         } finally {
             if (keep == null) {

@@ -1,5 +1,7 @@
 package hushcount.bench.ledger;
 
+import hushcount.server.ledger.files.Reading;
+import hushcount.server.ledger.files.SlotInfo;
 import hushcount.bench.Figures;
 import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
@@ -53,6 +55,8 @@ final class ThreeCopies implements AutoCloseable {
         REFRESH,
         /** Runs and checkpoints. */
         UPKEEP,
+        /** Of the effects that no checkpoint has taken in when the day ends. */
+        LAST_AUDIT,
         SNAPSHOT
     }
 
@@ -78,6 +82,16 @@ final class ThreeCopies implements AutoCloseable {
             }
             logReader.accept(entry);
         }
+    }
+
+    void audit(int day) {
+        copies.forEach(copy -> copy.time(Phase.LAST_AUDIT, () -> {
+            try (Reading reading = copy.files.reading()) {
+                for (SlotInfo stored : reading.slots(day)) {
+                    reading.audit(day, stored.range());
+                }
+            }
+        }));
     }
 
     void takeSnapshots() {

@@ -124,9 +124,7 @@ final class AuditRounds {
             HashRange range = next.get().range();
             Long generation = next.get().generation();
             if (hasEnded || generation.equals(day.generations.get(range))) {
-                try (Slot slot = reading.open(number, range)) {
-                    slot.repack(range, 0).close();
-                }
+                reading.audit(number, range);
             } else {
                 withNewEffects.add(number);
             }

@@ -65,7 +65,7 @@ final class Checkpoint {
         var fresh = new FreshIds(slot, Math.toIntExact(tailEffects()));
         for (Run run : view.layout().runsFrom(before.firstRun())) {
             for (Run.Section section : run.sectionsOf(before.range())) {
-                run.read(view.folder(), section, view.layout().effectBytes(), fresh::replay);
+                run.read(view.folder(), section, view.layout().effectBytes(), false, fresh::replay);
             }
         }
         return fresh;

@@ -26,7 +26,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         return slots;
     }
 
-    Slot open(HashRange range, Limits limits) throws IOException {
+    /** @param forJudging false leaves out all that only searches need */
+    Slot open(HashRange range, Limits limits, boolean forJudging) throws IOException {
         SlotFiles files = layout.slots().stream()
                 .filter(slot -> Ranges.covers(slot.range(), range))
                 .findFirst()
@@ -35,13 +36,18 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
                 + layout.longestTail(range, 0, limits);
         Slot slot = readImage(files, range, expectedIds);
         try {
+            if (!forJudging) {
+                slot.ignoreIds();
+            }
             for (Run run : layout.runsFrom(files.firstRun())) {
                 for (Run.Section section : run.sectionsOf(range)) {
-                    run.readAndFilter(folder, section, layout.effectBytes(), slot::replay);
+                    run.read(folder, section, layout.effectBytes(), forJudging, slot::replay);
                 }
             }
             pendingOf(range).forEach(piece -> slot.replay(piece.effects));
-            slot.makeSearchable();
+            if (forJudging) {
+slot.makeSearchable();
+}
             return slot;
         } catch (IOException | RuntimeException e) {
             slot.close();
@@ -102,7 +108,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
             for (Run.Section section : run.sectionsOf(slot.range())) {
                 RunFilter filter = section.filter;
                 if (!search.isDone() && (filter == null || search.mayFindAnyIn(filter))) {
-                    run.readAndFilter(folder, section, layout.effectBytes(), search::scan);
+                    run.read(folder, section, layout.effectBytes(), true, search::scan);
                 }
             }
         }

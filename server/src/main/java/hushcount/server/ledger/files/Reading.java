@@ -40,13 +40,28 @@ public final class Reading implements AutoCloseable {
      * @param range one of {@link #slots}, or a part of one
      */
     public Slot open(int day, HashRange range) throws IOException {
+        return replay(day, range, true);
+    }
+
+    /**
+     * Audits the slot's tail as a checkpoint would, and writes nothing.
+     *
+     * @throws hushcount.server.ledger.slot.AuditException if the effects fail
+     */
+    public void audit(int day, HashRange range) throws IOException {
+        try (Slot slot = replay(day, range, false)) {
+            slot.repack(range, 0).close();
+        }
+    }
+
+    private Slot replay(int day, HashRange range, boolean forJudging) throws IOException {
         owner.requireKept(day);
         DayView view = views.get(day);
         if (view == null) {
             throw new IllegalArgumentException("day " + day + " has no effects, and so no slots");
         }
         try {
-            return view.open(range, owner.limits());
+            return view.open(range, owner.limits(), forJudging);
         } catch (IOException e) {
             owner.requireKept(day);
             throw e;

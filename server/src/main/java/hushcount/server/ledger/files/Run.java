@@ -102,7 +102,7 @@ final class Run {
         return bytes;
     }
 
-    void read(DayFolder folder, Section section, int effectBytes, Taker taker) throws IOException {
+    private void read(DayFolder folder, Section section, int effectBytes, Taker taker) throws IOException {
         try (BlockReader reader = folder.read(file)) {
             var window = new Window(reader, section.offset, section.offset + section.bytes);
             while (window.show(effectBytes)) {
@@ -113,9 +113,9 @@ final class Run {
         }
     }
 
-    /** As {@link #read}, and leaves the section with a filter. */
-    void readAndFilter(DayFolder folder, Section section, int effectBytes, Taker taker) throws IOException {
-        if (section.filter != null) {
+    /** @param makesFilter whether to leave the section with a filter, for look-ups to come */
+    void read(DayFolder folder, Section section, int effectBytes, boolean makesFilter, Taker taker) throws IOException {
+        if (!makesFilter || section.filter != null) {
             read(folder, section, effectBytes, taker);
             return;
         }

@@ -56,6 +56,10 @@ final class Draft {
     private long roomAhead;
     private int rowBytes;
     private int expectedEvents;
+    /** Nearly every event asks for the same part as the one before. */
+    private @Nullable Day lastPart;
+    /** Those of the other parts. */
+    private int otherEffectBytes;
 
     Draft(Position position, Advance advance, int openMinute, long roomAhead) {
         this.position = position;
@@ -75,11 +79,17 @@ final class Draft {
 
     /** The part for a minute's day, which is made if there is none. */
     Day partFor(int minute, int effectSize) {
-        Day part = find(Minutes.day(minute));
+        return lastPart != null && lastPart.day == Minutes.day(minute) ? lastPart : turnTo(Minutes.day(minute), effectSize);
+    }
+
+    private Day turnTo(int day, int effectSize) {
+        Day part = find(day);
         if (part == null) {
-            part = new Day(Minutes.day(minute), effectSize);
+            part = new Day(day, effectSize);
             days.add(part);
         }
+        lastPart = part;
+        otherEffectBytes = days.stream().mapToInt(each -> each.effects.size()).sum() - part.effects.size();
         return part;
     }
 
@@ -95,11 +105,7 @@ final class Draft {
 
     /** About the entry's size. */
     int bytes() {
-        int bytes = rowBytes;
-        for (int at = 0; at < days.size(); at++) {
-            bytes += days.get(at).effects.size();
-        }
-        return bytes;
+        return rowBytes + otherEffectBytes + (lastPart == null ? 0 : lastPart.effects.size());
     }
 
     /** Ends the draft, and leaves its effects where later look-ups and openings find them. */

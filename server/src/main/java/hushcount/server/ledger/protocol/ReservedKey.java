@@ -1,5 +1,6 @@
 package hushcount.server.ledger.protocol;
 
+import org.jspecify.annotations.Nullable;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
@@ -25,8 +26,37 @@ sealed interface ReservedKey {
         CLASS
     }
 
+    /** Finds them by their hashes without boxing, since light listeners' events have nearly as many such rows as others. */
+    final class Table {
+        private final long[] hashes;
+        private final @Nullable ReservedKey[] keys;
+
+        Table(Genesis.HashKey countKey) {
+            Map<Long, ReservedKey> all = byHash(countKey);
+            hashes = new long[8 * Integer.highestOneBit(all.size())];
+            keys = new ReservedKey[hashes.length];
+            all.forEach((hash, key) -> {
+                int cell = cellOf(hash);
+                hashes[cell] = hash;
+                keys[cell] = key;
+            });
+        }
+
+        @Nullable ReservedKey find(long hash) {
+            return keys[cellOf(hash)];
+        }
+
+        private int cellOf(long hash) {
+            int cell = (int) hash & (hashes.length - 1);
+            while (hashes[cell] != hash && keys[cell] != null) {
+                cell = (cell + 1) & (hashes.length - 1);
+            }
+            return cell;
+        }
+    }
+
     /** All that any day can have. */
-    static Map<Long, ReservedKey> byHash(Genesis.HashKey countKey) {
+    private static Map<Long, ReservedKey> byHash(Genesis.HashKey countKey) {
         Map<Long, ReservedKey> all = new HashMap<>();
         BiConsumer<byte[], ReservedKey> add =
                 (key, meaning) -> all.put(SipHash.hash64(countKey.k0(), countKey.k1(), key), meaning);

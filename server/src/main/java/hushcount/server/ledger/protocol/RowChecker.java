@@ -1,5 +1,8 @@
 package hushcount.server.ledger.protocol;
 
+import org.jspecify.annotations.Nullable;
+import hushcount.privacy.SampleAudit;
+import hushcount.server.ledger.state.Entry;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.server.identity.Genesis;
@@ -23,16 +26,21 @@ final class RowChecker {
     private final int[] starts = new int[BLOCK];
     private final int[] lengths = new int[BLOCK];
     private final long[] hashes = new long[BLOCK];
-    private final Map<Long, ReservedKey> reservedKeys;
+    private final ReservedKey.Table reservedKeys;
+    /** That of the last entry's calibration. Making it costs as much as checking a thousand rows. */
+    private Map.@Nullable Entry<Calibration, SampleAudit> audit;
 
     RowChecker(Genesis.HashKey countKey) {
         this.countKey = countKey;
-        reservedKeys = ReservedKey.byHash(countKey);
+        reservedKeys = new ReservedKey.Table(countKey);
     }
 
     /** @throws MismatchException if they disagree. Some rows may be in the outflow then, so it must not be used again. */
     void pass(JudgedEntry.DayPart part, Calibration calibration, Outflow outflow) {
-        RowMatch match = new RowMatch(part, calibration, countKey.k0(), reservedKeys);
+        if (audit == null || !audit.getKey().equals(calibration)) {
+            audit = Map.entry(calibration, new SampleAudit(calibration));
+        }
+        RowMatch match = new RowMatch(part, calibration, audit.getValue(), countKey.k0(), reservedKeys);
         Rows rows = part.rows();
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
         boolean isErased = part.isErased();

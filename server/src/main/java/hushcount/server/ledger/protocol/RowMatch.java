@@ -34,7 +34,7 @@ final class RowMatch {
     private final EffectLayout layout;
     private final FieldHasher fields;
     private final SampleAudit samples;
-    private final Map<Long, ReservedKey> reservedKeys;
+    private final ReservedKey.Table reservedKeys;
     private final int groupFields;
     /** By key index. */
     private final boolean[] hasGroups;
@@ -53,14 +53,14 @@ final class RowMatch {
     private int totalStart;
     private int totalEnd;
 
-    RowMatch(JudgedEntry.DayPart part, Calibration calibration, long salt, Map<Long, ReservedKey> reservedKeys) {
+    RowMatch(JudgedEntry.DayPart part, Calibration calibration, SampleAudit samples, long salt, ReservedKey.Table reservedKeys) {
         Parameters parameters = calibration.parameters();
         this.reservedKeys = reservedKeys;
         rows = part.rows().bytes();
         effects = part.effects();
         layout = EffectLayout.of(calibration);
         fields = new FieldHasher(parameters, salt);
-        samples = new SampleAudit(calibration);
+        this.samples = samples;
         groupFields = parameters.estimation().by().size();
         hasGroups = new boolean[parameters.keys().size()];
         for (int keyIndex = 0; keyIndex < hasGroups.length; keyIndex++) {
@@ -95,7 +95,7 @@ final class RowMatch {
     }
 
     private boolean takeRowOverEveryone(long hash) {
-        return switch (reservedKeys.get(hash)) {
+        return switch (reservedKeys.find(hash)) {
             case ReservedKey.Tally(int keyIndex, int tier) -> takeTally(keyIndex, tier);
             case ReservedKey.Level(int level) -> takeOwed(FIRST_LEVEL + level);
             case ReservedKey.Delay delay -> takeDelay(delay);

@@ -43,9 +43,10 @@ final class Replayer {
         }
         for (int from = 0; from < effects.count(); from += BLOCK) {
             select(from, Math.min(effects.count(), from + BLOCK));
-            region.makeRoomForIds(count);
+            int ids = slot.ignoresIds() ? 0 : count;
+            region.makeRoomForIds(ids);
             listIndexes();
-            region.filter.addAll(idHashes, count, lines);
+            region.filter.addAll(idHashes, ids, lines);
             if (!slot.hasOnlyIds()) {
                 fetchHeads();
                 applyAll();

@@ -26,6 +26,7 @@ public final class Slot implements AutoCloseable {
     private final HashRange range;
     private @Nullable Region region;
     private boolean onlyIds;
+    private boolean ignoresIds;
 
     private Slot(Calibration calibration, Precision[] precisions, HashRange range, Region region) {
         this.calibration = calibration;
@@ -98,7 +99,7 @@ public final class Slot implements AutoCloseable {
 
     /** False only if no effect had this listener and id. It spares a read of the files, and must not decide a verdict. */
     public boolean mayHaveId(long listenerHash, long id) {
-        return region().filter.mayHave(IdFilter.hash(listenerHash, id));
+        return ignoresIds || region().filter.mayHave(IdFilter.hash(listenerHash, id));
     }
 
     /** Puts an id into the filter, to refill it after {@link #repack}. */
@@ -186,7 +187,7 @@ public final class Slot implements AutoCloseable {
         if (!range.contains(part.first()) || !range.contains(part.last())) {
             throw new IllegalArgumentException(part + " is not within " + range);
         }
-        boolean keepsFilter = newIdCapacity == idCapacity();
+        boolean keepsFilter = newIdCapacity == idCapacity() && !ignoresIds;
         Region packed = new Repacker(calibration, precisions, region(), part)
                 .repack(
                         keepsFilter
@@ -214,6 +215,15 @@ public final class Slot implements AutoCloseable {
             region = bare;
             onlyIds = true;
         }
+    }
+
+    /** For a slot that is only audited. Replaying then adds no ids, and the filter takes every id for known. */
+    public void ignoreIds() {
+        ignoresIds = true;
+    }
+
+    boolean ignoresIds() {
+        return ignoresIds;
     }
 
     private void copyFilterTo(Region other) {
