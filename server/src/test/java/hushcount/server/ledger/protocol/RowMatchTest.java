@@ -10,6 +10,7 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.Fixtures;
@@ -45,7 +46,7 @@ class RowMatchTest implements Request.Reply {
             .privacy();
     private static final Calibration CALIBRATION = Calibration.of(PARAMETERS);
     private static final Genesis.HashKey COUNT_KEY = GENESIS.countKey();
-    private static final Map<Long, ReservedKey> RESERVED = ReservedKey.byHash(COUNT_KEY);
+    private static final ReservedKey.Table RESERVED = new ReservedKey.Table(COUNT_KEY);
     private static final List<String> EVERYONE = List.of();
     private static final List<String> GROUP = List.of("US");
 
@@ -97,7 +98,7 @@ class RowMatchTest implements Request.Reply {
     @Test
     void theLeadersRowsPass() {
         assertThat(passes(_ -> {})).isTrue();
-        assertThat(rows.stream().map(row -> RESERVED.get(hash(row.key))))
+        assertThat(rows.stream().map(row -> RESERVED.find(hash(row.key))))
                 .contains(
                         new ReservedKey.Tally(0, 0),
                         new ReservedKey.Tally(0, 2),
@@ -166,7 +167,7 @@ class RowMatchTest implements Request.Reply {
         ByteWriter keys = new ByteWriter();
         changed.forEach(row -> keys.writeRaw(row.key, 0, row.key.length));
         var part = new JudgedEntry.DayPart(DAY, new Rows(keys.array(), 0, keys.size()), effects);
-        var match = new RowMatch(part, CALIBRATION, COUNT_KEY.k0(), RESERVED);
+        var match = new RowMatch(part, CALIBRATION, new SampleAudit(CALIBRATION), COUNT_KEY.k0(), RESERVED);
         try {
             int start = 0;
             for (Row row : changed) {
