@@ -14,12 +14,12 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - By reading, the sound start of a damaged Raft segment is copied through the cache.
 - By reading, a long withheld release can leave more keys than the counters may hold, and a copy that is not caught up does not move for relief.
 - `/readyz` turns 200 after 30 s although the node's copy of a ledger is stopped.
-- [An older format's day](older-day.md) is not in the simulation, and its erasure without a leader was not tried with large states.
+- [An older format's day](older-day.md) is not in the simulation, and its erasure without a leader was tried only up to 4 million events.
 - By reading, a node with an old view erases by the last lateness that it knows. If all writes in `data` fail, a node exits at its start, so it cannot testify ([H37](bugs/H37.md)).
 - `bench/planted/run` calls `acknowledge-before-sync` missed, in two of two runs. The checker does fail it, but because the cluster stops after the power cut, and not for lost events.
 - By reading, [H91](bugs/H91.md) may strike the new ledgers of an abandoned day too. An upgrade from 2.0.0 after a rescue in mid-split was not run.
 - Seen once: around a stop by SIGTERM, a node logged counter shards as damaged by `ClosedByInterruptException`. Its counts were the same after the restart.
-- The failover in mid-move was not measured after the fix of [H80](bugs/H80.md).
+- Seen once, 4 s after a node's restart: Ratis logged `available = -1 < 0` while it answered a proposal. The cluster settled by itself, and the cause was not sought.
 - Not run by the last testers of the core: over 12 nodes, overload, a steady clock that freezes, a rollback of all disks.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 

@@ -20,6 +20,9 @@ Judging is deterministic, and by Raft's log matching all copies that hold an ent
 The opposite mix cannot work: a copy that has erased cannot judge an event that a longer log brings. It could wait for the leader's snapshot, but would by then have helped to commit an entry that only the leader can judge.
 So it refuses to store such an entry (`ErasureNote`). The holder of the longer log erases 10 s later, and then sends rows.
 
+It was run once on five processes with two rollups. Release 3.0.0 took 3 million events and was killed, and this one took a million more. Two nodes were then killed, the clock passed the horizon, and a third node
+was killed and restarted. Both lone copies erased, and after all nodes had returned, the release summed to exactly 4,000,000.
+
 ## Memory
 
 All three copies load, where 3.0.0 loaded two. Its guard took 430 lines, and asked other nodes how far their copies were. `LoadGuard` goes only by a copy's place among the members, and by whether its shard has a leader.

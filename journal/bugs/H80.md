@@ -20,7 +20,8 @@ Pre-votes decide no election, so the changes cannot elect a leader that lacks an
 | Three nodes. One is paused for 6.5 and 7.2 s, and another is killed. Time to verdicts: | 9.6, 10.8 and 8.3 s; 1.7 s without the pauses | 0.9, 1.3 and 1.1 s |
 | Five nodes. The controller's leader is killed, and three of the rest reach only the fourth. Time to a controller: | 14.9, 1.0 and 7.1 s | 0.9, 2.8 and 3.4 s |
 
-The failover in mid-move was not measured again.
+For the failover in mid-move, four of five idle nodes were each stalled twice for 2.5 s. The fifth was then drained, and one of the four killed 0.7 to 2.5 s later.
+Verdicts came after 7.3, 7.2 and 8.2 s, within the documented 11 s. The moves had begun by each kill, but may have been over before the later ones.
 
 **Cost.** Four more private members of Ratis are used. A stall that follows a failed call is not counted. A candidate that cannot win, as with cut links, can still delay its voters once in each term.
 
