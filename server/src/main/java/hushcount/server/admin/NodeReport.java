@@ -48,7 +48,6 @@ public record NodeReport(
      * @param children the shards that were split from this one
      * @param size what every copy of the shard takes. That is no memory, except on a day that an older format began.
      * @param leadBytes the memory that its open slots take on the leader
-     * @param trouble why the copy cannot work, in words for the operator
      */
     public record LedgerCopy(
             int shard,
@@ -60,10 +59,10 @@ public record NodeReport(
             Seals seals,
             Space size,
             long leadBytes,
-            @Nullable String trouble) {
-        /** The trouble of a copy whose load waits for memory. */
-        public static final String PUT_OFF =
-                "this node lacks the memory to load the copy, so it only logs and votes; add nodes";
+            @Nullable LedgerTrouble trouble) {
+        public boolean has(LedgerTrouble.Reason reason) {
+            return trouble != null && trouble.reason() == reason;
+        }
     }
 
     /**

@@ -3,6 +3,7 @@ package hushcount.server.control;
 import hushcount.env.Clock;
 import hushcount.server.control.placement.Planner;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.raft.Replica;
@@ -85,7 +86,7 @@ final class PlanningRounds {
         nodeReports.watchMoves(log.state().view());
         Optional<ControllerState> next = Planner.next(log.state(), nodeReports, voters);
         long end = steadyMillis();
-        long gap = NodeReports.heartbeat(roster().nodes().size()).toMillis() / PLANS_PER_HEARTBEAT;
+        long gap = Silence.heartbeat(roster().nodes().size()).toMillis() / PLANS_PER_HEARTBEAT;
         planAtMillis = end + Math.max(gap, PLANNING_TIME_DIVISOR * (end - start));
         log.commit(next);
         replica.changeMembers(roster().controller().target());

@@ -2,6 +2,8 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.LedgerTrouble;
+import hushcount.server.admin.LedgerTrouble.Reason;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
@@ -184,21 +186,30 @@ final class Copy implements FeedServer.Source {
                 .orElse(Seals.NONE);
     }
 
-    private @Nullable String trouble(ReplicaStatus status, boolean memoryHasRoom) {
+    private @Nullable LedgerTrouble trouble(ReplicaStatus status, boolean memoryHasRoom) {
         if (machine.lacksDisk() && status.role() == Role.GATED) {
-            return "this node's disk lacks the room for the shard's snapshot; free some";
+            return new LedgerTrouble(
+                    Reason.LACKS_DISK, "this node's disk lacks the room for the shard's snapshot; free some");
         }
         if (!status.problem().isEmpty()) {
-            return status.problem();
+            return new LedgerTrouble(Reason.REPLICA, status.problem());
         }
         if (machine.waitsForMemory()) {
-            return NodeReport.LedgerCopy.PUT_OFF;
+            return new LedgerTrouble(
+                    Reason.LACKS_MEMORY_TO_LOAD,
+                    "this node lacks the memory to load the copy, so it only logs and votes; add nodes");
         }
         if (rescueProof.hasFailed(shard)) {
-            return LedgerShard.Rescue.FAILED;
+            return new LedgerTrouble(
+                    Reason.LACKS_WHAT_WAS_PUBLISHED,
+                    "this copy lacks part of what was published, so the shard cannot go on from it; name another survivor, or abandon the day");
         }
-        return memoryHasRoom || !(replica.isLeader() || machine.judgesAsItApplies())
-                ? conflict
-                : "listeners and keys fill this node's memory, so the shard takes no events; add nodes";
+        if (!memoryHasRoom && (replica.isLeader() || machine.judgesAsItApplies())) {
+            return new LedgerTrouble(
+                    Reason.LACKS_MEMORY_TO_JUDGE,
+                    "listeners and keys fill this node's memory, so the shard takes no events; add nodes");
+        }
+        String difference = conflict;
+        return difference == null ? null : new LedgerTrouble(Reason.OTHER_PLAN, difference);
     }
 }

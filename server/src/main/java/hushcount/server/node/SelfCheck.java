@@ -44,7 +44,7 @@ record SelfCheck(Services services, PeerNetwork peers) implements NodeHealth {
         services.controller.trouble().ifPresent(trouble -> problems.add("controller: " + trouble));
         for (LedgerCopy copy : services.ledger.report()) {
             if (copy.trouble() != null) {
-                problems.add("ledger " + copy.shard() + ": " + copy.trouble());
+                problems.add("ledger " + copy.shard() + ": " + copy.trouble().text());
             }
         }
         return problems;

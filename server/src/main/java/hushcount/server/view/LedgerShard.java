@@ -51,11 +51,7 @@ public record LedgerShard(
             String survivor,
             long serial,
             @Nullable Place published,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) int nextMinute) {
-        /** The trouble that a survivor reports once it has failed that check. */
-        public static final String FAILED =
-                "this copy lacks part of what was published, so the shard cannot go on from it; name another survivor, or abandon the day";
-    }
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int nextMinute) {}
 
     /** A place in the shard's chain of chunks. */
     public record Place(long seq, long head, int sealedMinute) {}

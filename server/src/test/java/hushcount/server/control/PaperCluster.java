@@ -9,6 +9,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -21,6 +22,7 @@ import hushcount.server.control.placement.Planner;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
@@ -240,7 +242,7 @@ public final class PaperCluster {
     }
 
     public void waitUntilGone() {
-        for (long waited = 0; waited <= NodeReports.GONE_AFTER_MILLIS; waited += 1000) {
+        for (long waited = 0; waited <= Silence.GONE_AFTER.toMillis(); waited += 1000) {
             report((_, _) -> List.of());
         }
     }
@@ -289,11 +291,11 @@ public final class PaperCluster {
                 trouble(node));
     }
 
-    private @Nullable String trouble(String node) {
+    private @Nullable LedgerTrouble trouble(String node) {
         if (disproven.contains(node)) {
-            return LedgerShard.Rescue.FAILED;
+            return new LedgerTrouble(LedgerTrouble.Reason.LACKS_WHAT_WAS_PUBLISHED, "it lacks part");
         }
-        return gated.contains(node) ? "waiting" : null;
+        return gated.contains(node) ? new LedgerTrouble(LedgerTrouble.Reason.REPLICA, "waiting") : null;
     }
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {

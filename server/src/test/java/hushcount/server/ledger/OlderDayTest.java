@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.shuffle.outbox.Cursor;
@@ -176,7 +177,7 @@ class OlderDayTest {
     private static void unload(BareLedgers ledgers, String id) {
         until(() -> ledgers.on(id).listenerBytes() > 0);
         ledgers.on(id).shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
-        until(() -> is(ledgers, id, copy -> !copy.ready() && LedgerCopy.PUT_OFF.equals(copy.trouble())));
+        until(() -> is(ledgers, id, copy -> !copy.ready() && copy.has(LedgerTrouble.Reason.LACKS_MEMORY_TO_LOAD)));
         assertThat(ledgers.on(id).listenerBytes()).isZero();
     }
 

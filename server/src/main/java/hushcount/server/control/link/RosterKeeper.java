@@ -3,7 +3,7 @@ package hushcount.server.control.link;
 import hushcount.formats.Json;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.placement.Placements;
-import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.Silence;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.peer.AddressBook;
@@ -154,7 +154,7 @@ public final class RosterKeeper {
     }
 
     public Duration heartbeat() {
-        return NodeReports.heartbeat(current().nodes().size());
+        return Silence.heartbeat(current().nodes().size());
     }
 
     /** The controller's nodes, as far as this node knows. */

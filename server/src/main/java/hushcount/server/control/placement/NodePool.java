@@ -1,5 +1,7 @@
 package hushcount.server.control.placement;
 
+import hushcount.formats.Minutes;
+import hushcount.privacy.Tree;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
@@ -22,7 +24,8 @@ public final class NodePool {
         Roster roster = state.topology().roster();
         this.state = state;
         this.nodeReports = nodeReports;
-        forecast = new RoomForecast(nodeReports);
+        boolean outage = roster.nodes().stream().anyMatch(node -> nodeReports.isInOutage(node.id()));
+        forecast = new RoomForecast(nodeReports, outage ? growthUntilMidnight(state) : 0);
         usable = roster.nodes().stream()
                 .filter(node -> !state.policy().draining().contains(node.id()))
                 .filter(node -> !nodeReports.isUnderMaintenance(node.id()))
@@ -34,6 +37,13 @@ public final class NodePool {
         forShards = roster.withoutSpared(usable);
         cells = Cells.of(roster);
         staying = roster.nodes().size() - state.policy().draining().size();
+    }
+
+    /** As a multiple of what the day has stored so far, if it goes on at the same pace. Its first hour counts as a whole one. */
+    private static double growthUntilMidnight(ControllerState state) {
+        return (double) Tree.MINUTES
+                        / Math.max(60, Minutes.ofDay(state.progress().nextMinute()))
+                - 1;
     }
 
     public List<NodeAddress> usable() {
@@ -79,7 +89,7 @@ public final class NodePool {
     }
 
     private boolean isLeaving(String node) {
-        return (nodeReports.gone(node) && !nodeReports.isUnderMaintenance(node))
+        return (nodeReports.gone(node) && !nodeReports.isExpectedBack(node) && !nodeReports.isUnderMaintenance(node))
                 || state.policy().draining().contains(node);
     }
 }

@@ -16,11 +16,21 @@ import java.util.function.Predicate;
  * marks lie apart so that a copy that has moved does not come straight back.
  */
 final class RoomForecast {
+    /** The counters' files of the open day grow beside the ledgers', by about a third as much. */
+    private static final double WITH_COUNTERS = 4.0 / 3;
+
     private final NodeReports nodeReports;
+    private final double dayGrowth;
     private final Map<String, Space> coming = new HashMap<>();
     private final Map<String, Space> leaving = new HashMap<>();
 
-    RoomForecast(NodeReports nodeReports) {
+    /**
+     * @param dayGrowth how many times over the ledgers' files must still be able to grow. Disks are sized for their own day and a
+     *     few repairs, so this matters only when a whole zone's copies look for a place. They would fit in the morning, and
+     *     stop the cluster in the evening.
+     */
+    RoomForecast(NodeReports nodeReports, double dayGrowth) {
+        this.dayGrowth = dayGrowth;
         this.nodeReports = nodeReports;
     }
 
@@ -38,7 +48,10 @@ final class RoomForecast {
         Space all = needed.plus(coming.getOrDefault(node, Space.NONE));
         return reports(
                 node,
-                report -> report.room().diskBytes() > all.diskBytes() + ledgerDiskBytes(report) / 8
+                report -> report.room().diskBytes()
+                                > all.diskBytes()
+                                        + ledgerDiskBytes(report) / 8
+                                        + (all.diskBytes() + ledgerDiskBytes(report)) * dayGrowth * WITH_COUNTERS
                         && (needed.memoryBytes() == 0 || report.room().memoryBytes() > all.memoryBytes()));
     }
 

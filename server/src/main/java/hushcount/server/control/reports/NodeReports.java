@@ -1,46 +1,35 @@
 package hushcount.server.control.reports;
 
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
-import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from the nodes, and how long ago. Times are milliseconds on any steady clock. */
 public final class NodeReports {
-    /** A restart, even with a full day's state, fits in this; after it a node's copies are rebuilt elsewhere. */
-    public static final long GONE_AFTER_MILLIS = 60_000;
-
-    /** Long enough for restarted nodes to report, and for their ledgers to pass the gate and elect leaders. */
-    private static final long RESTART_MILLIS = 20_000;
-
-    /** A node may have renewed its lease until its next heartbeat was due, and clocks differ in pace. */
-    private static final long LEASE_OUT_AFTER_MILLIS = ClusterView.LEASE.toMillis() + 5000;
 
     private record Heard(
             NodeReport report,
             long seenVersion,
-            long atMillis,
             Map<Integer, LedgerCopy> ledgers,
             Map<Integer, CounterCopy> counters) {}
 
     private final Map<String, Heard> heard = new HashMap<>();
-    private final Map<String, Long> awaitedSince = new HashMap<>();
     private final Map<Integer, Long> ledAtMillis = new HashMap<>();
 
+    private final Silence silence = new Silence();
     private final Stragglers stragglers = new Stragglers();
 
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
@@ -48,22 +37,12 @@ public final class NodeReports {
     private List<String> doubted = List.of();
     private Set<String> underMaintenance = Set.of();
     private long nowMillis;
-    private long silentAfterMillis;
-
-    /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second up to 200 nodes, and 200 from 800. */
-    public static Duration heartbeat(int nodes) {
-        return Duration.ofMillis(Math.clamp(20L * nodes, 1000, 4000));
-    }
 
     public void advance(long millis, Roster roster) {
         nowMillis = millis;
         underMaintenance = roster.maintenance().keySet();
-        silentAfterMillis = 3 * heartbeat(roster.nodes().size()).toMillis();
-        roster.nodes().forEach(node -> awaitedSince.putIfAbsent(node.id(), millis));
-        if (awaitedSince.size() > roster.nodes().size()) {
-            awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
-            heard.keySet().retainAll(awaitedSince.keySet());
-        }
+        silence.advance(millis, roster);
+        heard.keySet().removeIf(node -> !silence.isInRoster(node));
     }
 
     /**
@@ -73,7 +52,8 @@ public final class NodeReports {
      */
     public boolean hear(NodeReport report, long seenVersion) {
         boolean news = report(report.node()).filter(report::equals).isEmpty();
-        if (awaitedSince.containsKey(report.node())) {
+        if (silence.isInRoster(report.node())) {
+            silence.hear(report.node());
             report.ledgers().stream()
                     .filter(LedgerCopy::leader)
                     .forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
@@ -83,7 +63,6 @@ public final class NodeReports {
                     new Heard(
                             report,
                             seenVersion,
-                            nowMillis,
                             report.ledgers().stream().collect(Collectors.toMap(LedgerCopy::shard, copy -> copy)),
                             report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
         }
@@ -92,8 +71,8 @@ public final class NodeReports {
 
     /** After a rescue, digests that were reported before it may come from rows that are lost. */
     public void forgetCounters() {
-        heard.replaceAll((_, last) -> new Heard(
-                last.report().withoutCounters(), last.seenVersion(), last.atMillis(), last.ledgers(), Map.of()));
+        heard.replaceAll(
+                (_, last) -> new Heard(last.report().withoutCounters(), last.seenVersion(), last.ledgers(), Map.of()));
     }
 
     /** Notes the nodes whose witnesses cannot vouch, when that leaves too few. */
@@ -116,7 +95,7 @@ public final class NodeReports {
 
     /** Whether a node is not up, although it has had the time to report to this leader. */
     public boolean isSilent(String node) {
-        return !up(node) && (!awaitedSince.containsKey(node) || hasLasted(awaitedSince.get(node)));
+        return silence.isSilent(node);
     }
 
     /** Whether the operator has said that the node may be stopped, and will be back. */
@@ -131,8 +110,18 @@ public final class NodeReports {
 
     /** Whether a node has been of no use for a minute: it was silent, or its disk completed no write. */
     public boolean gone(String node) {
-        return silentMillis(node) > GONE_AFTER_MILLIS
+        return silence.isGone(node)
                 || report(node).filter(NodeReport::diskFailed).isPresent();
+    }
+
+    /** Whether a node fell silent together with many others. See {@link Silence}. */
+    public boolean isInOutage(String node) {
+        return silence.isInOutage(node);
+    }
+
+    /** Whether that outage is young enough for the node to keep its copies. */
+    public boolean isExpectedBack(String node) {
+        return silence.isExpectedBack(node);
     }
 
     /** Whether a node's counter copy is beyond waiting for. */
@@ -140,7 +129,9 @@ public final class NodeReports {
         return gone(node) || stragglers.includes(node, counterShard, nowMillis);
     }
 
+    /** Must precede each round of planning. */
     public void watchMoves(View view) {
+        silence.watchForOutages(view.topology().roster().nodes());
         slowNewcomers.watch(view.topology(), this::isLed, this::lacksDiskForCounts, nowMillis);
         counterDuties.watch(view);
     }
@@ -183,13 +174,13 @@ public final class NodeReports {
 
     /** Whether a node is not up, but has been silent for less than its lease lasts. */
     public boolean mayOnlyPause(String node) {
-        return !up(node) && silentMillis(node) <= LEASE_OUT_AFTER_MILLIS;
+        return silence.mayOnlyPause(node);
     }
 
     /** Whether a node's copy was named as the survivor, and lacks part of what was published. */
     public boolean hasFailedAsSurvivor(String node, LedgerShard shard) {
         return ledger(node, shard.id())
-                .filter(copy -> LedgerShard.Rescue.FAILED.equals(copy.trouble()))
+                .filter(copy -> copy.has(LedgerTrouble.Reason.LACKS_WHAT_WAS_PUBLISHED))
                 .isPresent();
     }
 
@@ -234,14 +225,16 @@ public final class NodeReports {
 
     /** Whether a shard without a leader may only be restarting, so that its copies' reports do not show all it holds. */
     public boolean mayBeStarting(LedgerShard shard) {
+        Long ledAt = ledAtMillis.get(shard.id());
         return !isLed(shard)
-                && shard.placement().holders().stream()
-                        .anyMatch(node -> isRecent(ledAtMillis.getOrDefault(shard.id(), awaitedSince.get(node))));
+                && (ledAt == null
+                        ? shard.placement().holders().stream().anyMatch(silence::isNewToThisLeader)
+                        : silence.isWithinARestartOf(ledAt));
     }
 
     /** Whether a node has not reported to this leader, and has had little time to. */
     public boolean isAwaited(String node) {
-        return !heard.containsKey(node) && isRecent(awaitedSince.get(node));
+        return silence.isAwaited(node);
     }
 
     /** The copies of a counter shard that follow the topology's origin. */
@@ -278,22 +271,7 @@ public final class NodeReports {
         return lacks.size() == 1 && !lacks.getFirst().equals(DayRuns.NONE);
     }
 
-    private long silentMillis(String node) {
-        Heard last = heard.get(node);
-        Long awaited = awaitedSince.get(node);
-        // After a rollback, placements may name a node that has left the roster.
-        return awaited == null ? Long.MAX_VALUE : nowMillis - (last != null ? last.atMillis() : awaited);
-    }
-
-    private boolean hasLasted(long sinceMillis) {
-        return nowMillis - sinceMillis > silentAfterMillis;
-    }
-
-    private boolean isRecent(@Nullable Long millis) {
-        return millis != null && nowMillis - millis < RESTART_MILLIS;
-    }
-
     private Optional<Heard> recent(String node) {
-        return Optional.ofNullable(heard.get(node)).filter(last -> nowMillis - last.atMillis() <= silentAfterMillis);
+        return Optional.ofNullable(heard.get(node)).filter(_ -> silence.isUp(node));
     }
 }

@@ -15,6 +15,7 @@ import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.LedgerSums;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.LedgerShard;
@@ -239,6 +240,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                         auditFindings(),
                         revokedMembers(),
                         maintenance(),
+                        outage(),
                         unfinishedUpgrade(),
                         lostDays(),
                         daysInDoubt(),
@@ -276,6 +278,21 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .limit(1)
                 .map(first -> first.getKey() + andMore(marks.size()) + ": under maintenance until " + first.getValue()
                         + ", so no copy there is rebuilt; end it with `hushcount admin maintenance end`");
+    }
+
+    private Stream<String> outage() {
+        List<String> away = state.topology().roster().nodes().stream()
+                .map(node -> node.id())
+                .filter(node -> nodeReports.gone(node) && nodeReports.isExpectedBack(node))
+                .filter(node -> !nodeReports.isUnderMaintenance(node)
+                        && !state.policy().draining().contains(node))
+                .toList();
+        return away.stream()
+                .limit(1)
+                .map(first -> first + andMore(away.size())
+                        + ": many nodes fell silent together, so their copies are rebuilt only after "
+                        + Silence.LONGEST_OUTAGE.toMinutes()
+                        + " minutes; if they are lost for good, run `hushcount admin replace` or `drain`");
     }
 
     private Stream<String> unfinishedUpgrade() {
@@ -412,7 +429,8 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         for (LedgerCopy copy : heard.get().ledgers()) {
             if (copy.trouble() != null) {
-                problems.add(node + ", ledger " + copy.shard() + ": " + copy.trouble());
+                problems.add(node + ", ledger " + copy.shard() + ": "
+                        + copy.trouble().text());
             }
         }
         heard.get().counters().stream()

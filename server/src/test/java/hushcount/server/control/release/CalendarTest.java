@@ -14,6 +14,7 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.status.Diagnosis;
@@ -230,7 +231,7 @@ class CalendarTest {
         NodeReports unheard = new NodeReports();
         unheard.advance(0, cluster.state.topology().roster());
         assertThat(Agreement.isSaving(cluster.state, unheard)).isTrue();
-        unheard.advance(NodeReports.GONE_AFTER_MILLIS, cluster.state.topology().roster());
+        unheard.advance(Silence.GONE_AFTER.toMillis(), cluster.state.topology().roster());
         assertThat(Agreement.isSaving(cluster.state, unheard)).isFalse();
     }
 
