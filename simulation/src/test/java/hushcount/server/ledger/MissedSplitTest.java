@@ -227,7 +227,8 @@ class MissedSplitTest {
             }
             process.sleep(Duration.ofSeconds(1));
         }
-        assertThat(ledgers.copy("b", CHILD).orElseThrow().trouble()).asString()
+        assertThat(ledgers.copy("b", CHILD).orElseThrow().trouble())
+                .asString()
                 .containsAnyOf("too few copies are intact", "no member holds");
         return Fate.WITHHELD;
     }

@@ -131,7 +131,7 @@ public final class NodeReports {
 
     /** Must precede each round of planning. */
     public void watchMoves(View view) {
-        silence.watchForOutages(view.topology().roster().nodes());
+        silence.watchForOutages(view.topology().roster());
         slowNewcomers.watch(view.topology(), this::isLed, this::lacksDiskForCounts, nowMillis);
         counterDuties.watch(view);
     }

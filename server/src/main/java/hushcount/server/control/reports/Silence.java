@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The controller's one judge of what a node's silence means. It counts from the node's last report, or from when this leader
@@ -72,18 +73,22 @@ public final class Silence {
         lastInOutageMillis.remove(node);
     }
 
-    /** For each round of planning, since it goes through all nodes. */
-    void watchForOutages(List<NodeAddress> nodes) {
-        List<NodeAddress> silent =
-                nodes.stream().filter(node -> isSilent(node.id())).toList();
-        boolean widespread = silent.size() >= FEWEST_IN_OTHER_OUTAGE && 5 * silent.size() >= nodes.size();
-        Map<String, Long> zoneSizes = countByZone(nodes);
+    /** For each round of planning, since it goes through all nodes. One that has been gone on its own joins no outage. */
+    void watchForOutages(Roster roster) {
+        List<NodeAddress> silent = roster.nodes().stream()
+                .filter(node -> isSilent(node.id()) && !roster.maintenance().containsKey(node.id()))
+                .toList();
+        Map<String, Long> zoneSizes = countByZone(roster.nodes());
         Map<String, Long> silentByZone = countByZone(silent);
-        for (NodeAddress node : silent) {
-            long inZone = node.zone().isEmpty() ? 0 : silentByZone.getOrDefault(node.zone(), 0L);
-            if (widespread
-                    || (inZone >= FEWEST_IN_ZONE_OUTAGE && 2 * inZone > zoneSizes.getOrDefault(node.zone(), 0L))) {
-                lastInOutageMillis.put(node.id(), nowMillis);
+        List<NodeAddress> stillAway = silent.stream().filter(node -> isInOutage(node.id())).toList();
+        List<NodeAddress> newlySilent = silent.stream().filter(node -> !isGone(node.id())).toList();
+        for (List<NodeAddress> together : List.of(stillAway, newlySilent)) {
+            boolean widespread = together.size() >= FEWEST_IN_OTHER_OUTAGE && 5 * together.size() >= roster.nodes().size();
+            for (NodeAddress node : together) {
+                long inZone = node.zone().isEmpty() ? 0 : silentByZone.getOrDefault(node.zone(), 0L);
+                if (widespread || (inZone >= FEWEST_IN_ZONE_OUTAGE && 2 * inZone > zoneSizes.getOrDefault(node.zone(), 0L))) {
+                    lastInOutageMillis.put(node.id(), nowMillis);
+                }
             }
         }
     }
@@ -132,10 +137,10 @@ public final class Silence {
     }
 
     private static Map<String, Long> countByZone(List<NodeAddress> nodes) {
-return nodes.stream().collect(Collectors.groupingBy(NodeAddress::zone, Collectors.counting()));
-}
+        return nodes.stream().collect(Collectors.groupingBy(NodeAddress::zone, Collectors.counting()));
+    }
 
-private long silentMillis(String node) {
+    private long silentMillis(String node) {
         Long awaited = awaitedSinceMillis.get(node);
         // After a rollback, placements may name a node that has left the roster.
         return awaited == null ? Long.MAX_VALUE : nowMillis - heardAtMillis.getOrDefault(node, awaited);
