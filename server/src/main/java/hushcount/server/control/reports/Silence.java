@@ -80,13 +80,17 @@ public final class Silence {
                 .toList();
         Map<String, Long> zoneSizes = countByZone(roster.nodes());
         Map<String, Long> silentByZone = countByZone(silent);
-        List<NodeAddress> stillAway = silent.stream().filter(node -> isInOutage(node.id())).toList();
-        List<NodeAddress> newlySilent = silent.stream().filter(node -> !isGone(node.id())).toList();
+        List<NodeAddress> stillAway =
+                silent.stream().filter(node -> isInOutage(node.id())).toList();
+        List<NodeAddress> newlySilent =
+                silent.stream().filter(node -> !isGone(node.id())).toList();
         for (List<NodeAddress> together : List.of(stillAway, newlySilent)) {
-            boolean widespread = together.size() >= FEWEST_IN_OTHER_OUTAGE && 5 * together.size() >= roster.nodes().size();
+            boolean widespread = together.size() >= FEWEST_IN_OTHER_OUTAGE
+                    && 5 * together.size() >= roster.nodes().size();
             for (NodeAddress node : together) {
                 long inZone = node.zone().isEmpty() ? 0 : silentByZone.getOrDefault(node.zone(), 0L);
-                if (widespread || (inZone >= FEWEST_IN_ZONE_OUTAGE && 2 * inZone > zoneSizes.getOrDefault(node.zone(), 0L))) {
+                if (widespread
+                        || (inZone >= FEWEST_IN_ZONE_OUTAGE && 2 * inZone > zoneSizes.getOrDefault(node.zone(), 0L))) {
                     lastInOutageMillis.put(node.id(), nowMillis);
                 }
             }
