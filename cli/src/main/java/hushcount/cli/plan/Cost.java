@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
 import hushcount.privacy.Parameters;
-import hushcount.server.ledger.legacy.table.ListenerBytes;
+import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.MemoryShares;
 import java.util.Collections;
@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * What a cluster needs for an audience under one setting, over all copies. docs/operations.md gives the rules' sources.
  *
  * @param memoryBytes of listeners and keys
- * @param nodes with room for all of that, and to lose one
+ * @param nodes with room for all of that, and to lead all shards without one of three zones
  */
 record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
     private static final int COPIES = 3;
@@ -21,16 +21,14 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
     private static final int DISK_PER_KEY_AND_DAY = 32;
     /** The open day's history of counts, and rows on their way. */
     private static final int DISK_PER_COUNTED_EVENT = 6;
-    /** Two snapshots, a log of up to 1.5 times one, and as much again in reserve. */
-    private static final int DISK_PER_LISTENER_BYTE = 5;
 
     private static final long DISK_PER_NODE = 4L << 30;
     private static final int DAYS_IF_ALL_ARE_KEPT = 30;
     /** On small virtual cores, of which the median then has a quarter free. */
     private static final int EVENTS_A_SECOND_PER_CORE = 100_000;
 
-    /** One copy of the listeners. Archived ids are in a scratch file and in each snapshot. */
-    private record State(double memoryBytes, double archivedBytes) {}
+    /** One copy of the listeners. */
+    private record State(double memoryBytes, double diskBytes) {}
 
     static Cost of(Audience audience, Outlook outlook, Settings settings, CostOptions options) {
         State state = stateOf(audience, outlook.parameters());
@@ -43,20 +41,25 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
         double counters = COPIES * keys * MEMORY_PER_KEY;
         int cores = (int) Math.ceil(peak / EVENTS_A_SECOND_PER_CORE);
 
-        MemoryShares node = new MemoryShares((long) options.nodeGib << 30);
-        int filled = (int) Math.ceil(Math.max(
-                (double) cores / options.nodeCores,
-                Math.max(ledgers / node.plannedForListeners(), counters / node.countersBeforeSpilling())));
-        // A zone's other nodes take over a lost one's copies. Three nodes have nowhere to put them.
-        int nodes = filled <= COPIES ? COPIES : COPIES * (Math.ceilDiv(filled, COPIES) + 1);
-
         long days = settings.retentionDays() == 0 ? DAYS_IF_ALL_ARE_KEPT : settings.retentionDays();
-        double diskPerCopy = (state.memoryBytes() + state.archivedBytes()) * DISK_PER_LISTENER_BYTE
-                + state.archivedBytes()
-                + counted * DISK_PER_COUNTED_EVENT
-                + keys * DISK_PER_KEY_AND_DAY * (days + 1);
-        return new Cost(
-                Math.round(ledgers + counters), Math.round(COPIES * diskPerCopy) + nodes * DISK_PER_NODE, cores, nodes);
+        double files = COPIES
+                * (state.diskBytes() + counted * DISK_PER_COUNTED_EVENT + keys * DISK_PER_KEY_AND_DAY * (days + 1));
+        int nodes = nodesFor(ledgers, counters, files, cores, options);
+        return new Cost(Math.round(ledgers + counters), Math.round(files) + nodes * DISK_PER_NODE, cores, nodes);
+    }
+
+    private static int nodesFor(
+            double ledgerBytes, double counterBytes, double fileBytes, int cores, CostOptions options) {
+        MemoryShares node = new MemoryShares((long) options.nodeGib << 30);
+        double byDisk =
+                options.nodeDiskGib == null ? 0 : fileBytes / (((long) options.nodeDiskGib << 30) - DISK_PER_NODE);
+        double filled = Math.max(
+                (double) cores / options.nodeCores, Math.max(byDisk, counterBytes / node.countersBeforeSpilling()));
+        // A zone's other nodes take over a lost one's copies. Three nodes have nowhere to put them.
+        double withSpares = filled <= COPIES ? COPIES : filled + COPIES;
+        double byLeads =
+                (ledgerBytes * COPIES / (COPIES - 1) + counterBytes) / (node.listenersAndCounters() - node.margin());
+        return COPIES * (int) Math.ceil(Math.max(withSpares, byLeads) / COPIES);
     }
 
     /** It takes each listener apart, since a heavy one's state grows more slowly. */
@@ -64,16 +67,16 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
         Population sample = audience.sample();
         Trial trial = new Trial(day, sample, 1);
         LongAdder bytes = new LongAdder();
-        LongAdder archived = new LongAdder();
+        LongAdder onDisk = new LongAdder();
         sample.forEachDiary(() -> trial, (_, diary) -> {
             boolean[] counted = new boolean[diary.size()];
             trial.bound(diary, new int[counted.length], counted);
             int events = (int) IntStream.range(0, counted.length)
                     .filter(event -> counted[event])
                     .count();
-            bytes.add(ListenerBytes.atMost(day, events));
-            archived.add(ListenerBytes.archived(day, events));
+            bytes.add(ListenerSize.inMemory(day, events));
+            onDisk.add(ListenerSize.onDisk(day, events));
         });
-        return new State(bytes.sum() * audience.scale(), archived.sum() * audience.scale());
+        return new State(bytes.sum() * audience.scale(), onDisk.sum() * audience.scale());
     }
 }

@@ -14,6 +14,13 @@ final class CostOptions {
     int nodeCores = 4;
 
     @Option(
+            names = "--node-disk",
+            paramLabel = "GIB",
+            description = "Each node's disk (default: as large as is needed).")
+    @Nullable
+    Integer nodeDiskGib;
+
+    @Option(
             names = "--peak",
             paramLabel = "N",
             converter = Amounts.Quantity.class,
@@ -32,6 +39,9 @@ final class CostOptions {
     void check() {
         if (nodeGib < 4 || nodeCores < 1) {
             throw Failure.misuse("a node needs a --node-memory of at least 4, and at least one core");
+        }
+        if (nodeDiskGib != null && nodeDiskGib < 8) {
+            throw Failure.misuse("a node needs a --node-disk of at least 8");
         }
     }
 }

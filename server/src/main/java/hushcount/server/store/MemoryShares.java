@@ -17,9 +17,17 @@ public record MemoryShares(long machine) {
         return machine / 5 * 2;
     }
 
-    /** Self-set caps keep the listeners within this. Half as much again must fit when a peer fails, and the counters. */
+    /**
+     * Self-set caps keep the listeners that a node leads within this, even if each of their events costs only one point. Repeats
+     * cost more, so real listeners leave room for a failed peer's.
+     */
     public long plannedForListeners() {
-        return machine / 10 * 3;
+        return machine / 2;
+    }
+
+    /** Open slots leave this much free below the nearest limit, and so do copies that move to the node. */
+    public long margin() {
+        return machine / 8;
     }
 
     /** A ledger shard splits beyond this, so that a dead node's leads can be shared out, and each opens in a second or two. */

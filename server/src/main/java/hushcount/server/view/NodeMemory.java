@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import hushcount.server.store.MemoryShares;
 import java.util.Optional;
 
 /**
@@ -13,7 +14,7 @@ import java.util.Optional;
 public record NodeMemory(long shareBytes, long spareBytes, long counterBytes) {
     /** The most that further copies may take. The rest is for the day's growth. */
     public long roomBytes() {
-        return spareBytes - shareBytes / 8;
+        return spareBytes - new MemoryShares(shareBytes).margin();
     }
 
     /** The operator is warned, and counters' copies move to nodes with room. */

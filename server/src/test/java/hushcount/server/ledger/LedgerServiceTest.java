@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.admin.LedgerTrouble;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -279,7 +280,7 @@ class LedgerServiceTest {
 
             until(() -> ledgers.copy("a", 2).isPresent()
                     && ledgers.copy("b", 1)
-                            .map(LedgerCopy::trouble)
+                            .map(LedgerCopy::trouble).map(LedgerTrouble::text)
                             .filter("waiting to hear from c"::equals)
                             .isPresent());
             assertThat(ledgers.directoryOf("a").resolve("raft/2")).isDirectoryContaining("glob:**/intact-*");

@@ -11,7 +11,7 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.ledger.legacy.table.ListenerBytes;
+import hushcount.server.ledger.ListenerSize;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
 import hushcount.server.view.Roster;
@@ -104,7 +104,7 @@ public final class CapPlanner {
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size(), ListenerBytes::atMost);
+                new MemoryShares(smallest).plannedForListeners() * holders.size(), ListenerSize::inMemory);
     }
 
     private static Caps capsOf(Day day) {

@@ -11,7 +11,7 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
-import hushcount.server.ledger.legacy.table.ListenerBytes;
+import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -156,7 +156,7 @@ class CapPlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 24})
     void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
-        long listeners = 300_000;
+        long listeners = 600_000;
         Duration lateness = Duration.ofHours(latenessHours);
         cluster.order(new AdminRequest.ApplyConfig(new Settings(Parameters.DEFAULT, lateness, Duration.ZERO, 0)));
         publish(Activity.MINUTE + 1);
@@ -165,7 +165,7 @@ class CapPlannerTest {
         Parameters day = answeredWith(listeners);
 
         // Each of the three nodes leads a third of the listeners.
-        assertThat(listeners / 3 * ListenerBytes.atMost(day, day.caps().points()))
-                .isBetween(PaperCluster.MEMORY_BYTES * 3 / 16, PaperCluster.MEMORY_BYTES * 3 / 10);
+        assertThat(listeners / 3 * ListenerSize.inMemory(day, day.caps().points()))
+                .isBetween(PaperCluster.MEMORY_BYTES * 5 / 16, PaperCluster.MEMORY_BYTES / 2);
     }
 }

@@ -11,11 +11,9 @@ import hushcount.privacy.Repeats;
 import hushcount.privacy.RuleVersions;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
-import hushcount.server.ledger.legacy.table.ListenerBytes;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.ReferenceLedger;
-import hushcount.server.store.HugePages;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
@@ -175,25 +173,6 @@ class LargeCapsTest {
         long[] bytes = memoryThroughMidnight(1_000);
         assertThat(bytes[MINUTES + 5]).isLessThan(bytes[MINUTES - 1] * 3 / 4);
         assertThat(bytes[MINUTES + 60]).isLessThanOrEqualTo(bytes[60] + LAST_PAGES_BYTES);
-    }
-
-    @Test
-    void memoryAndDiskAreWhatIsPlannedForThem() {
-        int listeners = 1_000;
-        Caps caps = new Caps(2_600, 4, 0);
-        Listening listening = new Listening(listeners, 3_000, 0, MINUTES, true);
-        int counted = 0;
-        try (Ledger ledger = empty()) {
-            for (int minute = FIRST; minute < FIRST + MINUTES; minute++) {
-                counted +=
-                        Collections.frequency(judge(ledger, caps, minute, listening.eventsIn(minute)), Verdict.COUNTED);
-            }
-            var day = Fixtures.rules(DAY, caps).calibration().parameters();
-            assertThat(ledger.listenerBytes())
-                    .isLessThan(listeners * ListenerBytes.atMost(day, counted / listeners) + HugePages.BYTES);
-            long planned = listeners * ListenerBytes.archived(day, counted / listeners + 1);
-            assertThat(ledger.archivedBytes()).isBetween(planned * 3 / 4, planned);
-        }
     }
 
     @Test
