@@ -17,12 +17,9 @@ public record MemoryShares(long machine) {
         return machine / 5 * 2;
     }
 
-    /**
-     * Self-set caps keep the listeners that a node leads within this, even if each of their events costs only one point. Repeats
-     * cost more, so real listeners leave room for a failed peer's.
-     */
+    /** Self-set caps keep the listeners that a node leads within this. Half as much again nearly fits when a zone fails. */
     public long plannedForListeners() {
-        return machine / 2;
+        return machine / 8 * 3;
     }
 
     /** Open slots leave this much free below the nearest limit, and so do copies that move to the node. */

@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.admin.LedgerTrouble;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
+import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.ledger.Fixtures.Event;
@@ -280,7 +280,8 @@ class LedgerServiceTest {
 
             until(() -> ledgers.copy("a", 2).isPresent()
                     && ledgers.copy("b", 1)
-                            .map(LedgerCopy::trouble).map(LedgerTrouble::text)
+                            .map(LedgerCopy::trouble)
+                            .map(LedgerTrouble::text)
                             .filter("waiting to hear from c"::equals)
                             .isPresent());
             assertThat(ledgers.directoryOf("a").resolve("raft/2")).isDirectoryContaining("glob:**/intact-*");

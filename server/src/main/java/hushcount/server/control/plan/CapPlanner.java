@@ -38,7 +38,7 @@ public final class CapPlanner {
     private final CounterReader counters;
     private final NodeReports nodeReports;
     private final PlanPatience patience;
-    private @Nullable CompletableFuture<Activity> asked;
+    private @Nullable CompletableFuture<MeasuredDay> asked;
 
     public CapPlanner(Environment env, CounterReader counters, NodeReports nodeReports) {
         this.env = env;
@@ -85,12 +85,23 @@ public final class CapPlanner {
     private @Nullable Activity lookUp(ControllerState state, View.Published published) {
         if ((asked == null || asked.isCompletedExceptionally()) && patience.takeTry()) {
             int[] minute = {PlanPatience.releaseOf(published.day().number())};
-            asked = counters.lookUp(state.topology(), published, Activity.keys(), minute)
-                    .thenApply(levels -> Activity.published(
+            asked = counters.lookUp(
+                            state.topology(),
+                            published,
+                            MeasuredDay.keys(
+                                    published.day().plan().calibration().parameters()),
+                            minute)
+                    .thenApply(keys -> MeasuredDay.published(
                             published.day().plan().calibration(),
-                            levels.stream().map(level -> level.count(0)).toList()));
+                            keys.stream().map(key -> key.count(0)).toList()));
         }
-        return asked != null && asked.state() == Future.State.SUCCESS ? asked.resultNow() : null;
+        return measured().map(MeasuredDay::activity).orElse(null);
+    }
+
+    private Optional<MeasuredDay> measured() {
+        return Optional.ofNullable(asked)
+                .filter(answer -> answer.state() == Future.State.SUCCESS)
+                .map(Future::resultNow);
     }
 
     /** Shards are spread evenly, so the smallest node counts for all. A node that is silent may be this one's size. */
@@ -103,8 +114,10 @@ public final class CapPlanner {
                         .orElseGet(env::memoryBytes))
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
+        double eventsPerPoint = measured().map(MeasuredDay::eventsPerPoint).orElse(1.0);
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size(), ListenerSize::inMemory);
+                new MemoryShares(smallest).plannedForListeners() * holders.size(),
+                (day, points) -> ListenerSize.inMemory(day, (int) Math.ceil(points * eventsPerPoint)));
     }
 
     private static Caps capsOf(Day day) {

@@ -6,6 +6,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.TallyRule;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,10 +74,11 @@ class CapPlannerTest {
         return planner.next(cluster.state, nowMillis);
     }
 
-    private Parameters answeredWith(long listeners) {
+    private Parameters answeredWith(long listeners, long... tallies) {
+        LongStream levels = LongStream.range(0, Activity.LEVELS).map(level -> level < LEVELS_REACHED ? listeners : 0);
         lookUps.getLast()
-                .complete(IntStream.range(0, Activity.LEVELS)
-                        .mapToObj(level -> new KeyCounts(1, 0, new long[] {level < LEVELS_REACHED ? listeners : 0}))
+                .complete(LongStream.concat(levels, LongStream.of(tallies))
+                        .mapToObj(value -> new KeyCounts(1, 0, new long[] {value}))
                         .toList());
         return afterSeconds(0).orElseThrow();
     }
@@ -153,6 +155,21 @@ class CapPlannerTest {
         assertThat(answeredWith(10_000).caps().points()).isBetween(4096, 8192);
     }
 
+    @Test
+    void listenersWhoseEventsCostSeveralPointsEachGetMorePointsFromTheSameMemory() {
+        long listeners = 600_000;
+        publish(Activity.MINUTE + 1);
+        assertThat(afterSeconds(0)).isEmpty();
+        Parameters today =
+                cluster.state.schedule().days().getLast().plan().calibration().parameters();
+        long events = listeners * today.caps().points() / 2;
+
+        Parameters day = answeredWith(listeners, events / new TallyRule(today, 0).stride(TallyRule.COUNTED_TIER));
+
+        assertThat(listeners / 3 * ListenerSize.inMemory(day, day.caps().points() / 2))
+                .isBetween(PaperCluster.MEMORY_BYTES * 5 / 16, PaperCluster.MEMORY_BYTES * 3 / 8);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 24})
     void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
@@ -166,6 +183,6 @@ class CapPlannerTest {
 
         // Each of the three nodes leads a third of the listeners.
         assertThat(listeners / 3 * ListenerSize.inMemory(day, day.caps().points()))
-                .isBetween(PaperCluster.MEMORY_BYTES * 5 / 16, PaperCluster.MEMORY_BYTES / 2);
+                .isBetween(PaperCluster.MEMORY_BYTES * 5 / 16, PaperCluster.MEMORY_BYTES * 3 / 8);
     }
 }
