@@ -5,7 +5,6 @@ import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.AuditException;
-import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import hushcount.privacy.Tree;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -41,7 +40,10 @@ final class Checkpoint {
             FreshIds fresh = replayRuns(slot);
             byte[] freshGroups = fresh.grouped();
             List<SlotFiles> made = new ArrayList<>();
-            Pace pace = before.pace().followedBy(fresh.pace(), fresh.size() / (fresh.size() + idsIn(before.idFiles(), before.range()) + 1.0));
+            Pace pace = before.pace()
+                    .followedBy(
+                            fresh.pace(),
+                            fresh.size() / (fresh.size() + idsIn(before.idFiles(), before.range()) + 1.0));
             double growth = Math.min(MOST_GROWTH, 1 + pace.stillToCome());
             for (HashRange part : partsOf(slot, growth)) {
                 List<IdFile> idFiles = fileIds(part, freshGroups, Ranges.share(fresh.size(), part, before.range()));

@@ -1,7 +1,6 @@
 package hushcount.server.ledger.files;
 
 import hushcount.privacy.Calibration;
-import hushcount.privacy.Tree;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -110,7 +109,10 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
         if (!calibration.parameters().hasLargeCaps(0)) {
             return TAIL_SHARE_UNDER_SMALL_CAPS;
         }
-        Pace newest = slots.stream().map(SlotFiles::pace).max(Comparator.comparingInt(Pace::minute)).orElseThrow();
+        Pace newest = slots.stream()
+                .map(SlotFiles::pace)
+                .max(Comparator.comparingInt(Pace::minute))
+                .orElseThrow();
         return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome() * LISTS_SHARE);
     }
 

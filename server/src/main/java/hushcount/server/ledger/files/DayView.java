@@ -46,8 +46,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
             }
             pendingOf(range).forEach(piece -> slot.replay(piece.effects));
             if (forJudging) {
-slot.makeSearchable();
-}
+                slot.makeSearchable();
+            }
             return slot;
         } catch (IOException | RuntimeException e) {
             slot.close();

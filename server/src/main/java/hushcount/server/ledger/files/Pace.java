@@ -1,8 +1,9 @@
 package hushcount.server.ledger.files;
 
-import hushcount.wire.ByteWriter;
-import hushcount.wire.ByteReader;
 import hushcount.privacy.Tree;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+
 /**
  * When a slot's effects have come so far, as minutes of the day. It only sizes things, and never changes a verdict.
  *

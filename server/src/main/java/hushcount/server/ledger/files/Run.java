@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import java.util.concurrent.ConcurrentHashMap;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,8 @@ final class Run {
                 }
                 sections.add(new Section(slot.getKey(), offset, writer.position() - offset));
                 if (isSearched) {
-                    var filter = new RunFilter(slot.getValue().stream().mapToLong(Effects::count).sum());
+                    var filter = new RunFilter(
+                            slot.getValue().stream().mapToLong(Effects::count).sum());
                     slot.getValue().forEach(filter::add);
                     sections.getLast().filter = filter;
                 }
@@ -90,7 +91,11 @@ final class Run {
 
     /** The sections that may hold effects of the range, the earliest first. */
     List<Section> sectionsOf(HashRange range) {
-        return sectionsBySlot.computeIfAbsent(range, _ -> sections.stream().filter(section -> Ranges.overlap(section.range, range)).toList());
+        return sectionsBySlot.computeIfAbsent(
+                range,
+                _ -> sections.stream()
+                        .filter(section -> Ranges.overlap(section.range, range))
+                        .toList());
     }
 
     /** About how much it holds of the range. It is zero only if there is nothing. */

@@ -79,7 +79,9 @@ final class Draft {
 
     /** The part for a minute's day, which is made if there is none. */
     Day partFor(int minute, int effectSize) {
-        return lastPart != null && lastPart.day == Minutes.day(minute) ? lastPart : turnTo(Minutes.day(minute), effectSize);
+        return lastPart != null && lastPart.day == Minutes.day(minute)
+                ? lastPart
+                : turnTo(Minutes.day(minute), effectSize);
     }
 
     private Day turnTo(int day, int effectSize) {

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.protocol;
 
-import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.files.SlotInfo;
@@ -13,11 +12,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

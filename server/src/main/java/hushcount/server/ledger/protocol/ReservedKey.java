@@ -1,6 +1,5 @@
 package hushcount.server.ledger.protocol;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a reserved key over everyone counts. */
 sealed interface ReservedKey {
@@ -42,7 +42,8 @@ sealed interface ReservedKey {
             });
         }
 
-        @Nullable ReservedKey find(long hash) {
+        @Nullable
+        ReservedKey find(long hash) {
             return keys[cellOf(hash)];
         }
 

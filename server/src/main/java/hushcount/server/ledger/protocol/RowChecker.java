@@ -1,16 +1,15 @@
 package hushcount.server.ledger.protocol;
 
-import org.jspecify.annotations.Nullable;
-import hushcount.privacy.SampleAudit;
-import hushcount.server.ledger.state.Entry;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.SampleAudit;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
 import hushcount.wire.SipLanes;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes an entry's rows to the outflow, and checks on the way that its effects have paid for each of them

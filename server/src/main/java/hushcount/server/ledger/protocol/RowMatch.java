@@ -10,7 +10,6 @@ import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.FieldHasher;
 import java.util.Arrays;
-import java.util.Map;
 
 /**
  * Walks through one day's rows and effects of an entry side by side, and throws {@link MismatchException} at the first row that
@@ -53,7 +52,12 @@ final class RowMatch {
     private int totalStart;
     private int totalEnd;
 
-    RowMatch(JudgedEntry.DayPart part, Calibration calibration, SampleAudit samples, long salt, ReservedKey.Table reservedKeys) {
+    RowMatch(
+            JudgedEntry.DayPart part,
+            Calibration calibration,
+            SampleAudit samples,
+            long salt,
+            ReservedKey.Table reservedKeys) {
         Parameters parameters = calibration.parameters();
         this.reservedKeys = reservedKeys;
         rows = part.rows().bytes();

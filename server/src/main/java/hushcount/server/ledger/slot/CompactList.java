@@ -1,6 +1,7 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.PlayHistory;
+
 /**
  * A heavy listener's plays in about two bytes a key. {@link CompactListWriter} makes it. The first bits of a short fingerprint
  * pick a <i>bucket</i>, whose words lie together in no order.
@@ -61,7 +62,7 @@ final class CompactList {
 
     /** The address of a bucket's entry in the directory. */
     static long entry(long list, int shape, int bucket) {
-        return word(list, words(shape)) + ((long) bucket << 2 * (shape & 1));
+        return word(list, words(shape)) + ((long) bucket << (2 * (shape & 1)));
     }
 
     static int bucketOf(long play, int bits) {
@@ -75,7 +76,8 @@ final class CompactList {
     /** The place of a bucket's first word. */
     static int start(long list, int shape, int bits, int bucket) {
         long entry = entry(list, shape, bucket);
-        return evenStart(words(shape), bits, bucket) + ((shape & 1) == 0 ? Memory.getByte(entry) : Memory.getInt(entry));
+        return evenStart(words(shape), bits, bucket)
+                + ((shape & 1) == 0 ? Memory.getByte(entry) : Memory.getInt(entry));
     }
 
     /** Lists the words that a search will read, once the directory has been fetched. */

@@ -1,12 +1,13 @@
 package hushcount.server.ledger.slot;
 
-import java.util.Arrays;
-import hushcount.privacy.PlayHistory;
 import static hushcount.server.ledger.slot.CompactList.BITS_IN_WORD;
 import static hushcount.server.ledger.slot.CompactList.CODE_BITS;
 import static hushcount.server.ledger.slot.CompactList.CODE_MASK;
 import static hushcount.server.ledger.slot.CompactList.EACH_WORD;
 import static hushcount.server.ledger.slot.CompactList.FIRST_PAIR_CODE;
+
+import hushcount.privacy.PlayHistory;
+import java.util.Arrays;
 
 /** Writes one {@link CompactList} after another. It may write up to 8 bytes past a list's end. */
 final class CompactListWriter {
@@ -62,7 +63,8 @@ final class CompactListWriter {
             int oldStart = CompactList.start(old, oldShape, bits, bucket);
             // The audit needs the spans as they were before any of the new plays.
             history.clear();
-            CompactList.collectBetween(CompactList.word(old, oldStart), CompactList.word(old, oldEnd), fingerprint, oldReference, history);
+            CompactList.collectBetween(
+                    CompactList.word(old, oldStart), CompactList.word(old, oldEnd), fingerprint, oldReference, history);
             if (history.plays() > 0) {
                 takeBackKey(fingerprint, out - (long) Character.BYTES * (oldEnd - oldStart + starts[bucket + 1]));
             }
@@ -176,7 +178,9 @@ final class CompactListWriter {
         }
         int shape = CompactList.shape(words, overflow != 0);
         for (int bucket = 0; overflow != 0 && bucket < starts.length; bucket++) {
-            Memory.putInt(CompactList.entry(list, shape, bucket), starts[bucket] - CompactList.evenStart(words, bits, bucket));
+            Memory.putInt(
+                    CompactList.entry(list, shape, bucket),
+                    starts[bucket] - CompactList.evenStart(words, bits, bucket));
         }
         // Padding is zero, so that equal lists have equal bytes.
         Memory.putLong(CompactList.entry(list, shape, starts.length), 0);

@@ -91,7 +91,9 @@ final class Head {
     }
 
     static long listBytes(long account, Precision precision) {
-        return hasCompactList(account) ? CompactList.bytes(listSize(account), precision.heavyBits()) : ExactList.bytes(listSize(account));
+        return hasCompactList(account)
+                ? CompactList.bytes(listSize(account), precision.heavyBits())
+                : ExactList.bytes(listSize(account));
     }
 
     /** The latest minute that the list holds. */
@@ -103,7 +105,9 @@ final class Head {
     static void setList(long account, long offset, boolean compact, int size) {
         Memory.putInt(account + LIST, Math.toIntExact(offset / Long.BYTES) << 1 | (compact ? 1 : 0));
         long latest = latestMinute(account);
-        Memory.putLong(account + FIGURES, (long) plays(account) << PLAYS_SHIFT | (long) size << SIZE_SHIFT | latest << REFERENCE_SHIFT | latest);
+        Memory.putLong(
+                account + FIGURES,
+                (long) plays(account) << PLAYS_SHIFT | (long) size << SIZE_SHIFT | latest << REFERENCE_SHIFT | latest);
     }
 
     static void moveList(long account, long offset) {
@@ -119,7 +123,9 @@ final class Head {
     }
 
     static void notePlay(long account, int minute) {
-        Memory.putLong(account + FIGURES, figures(account) + (1L << PLAYS_SHIFT) + Math.max(0, minute - latestMinute(account)));
+        Memory.putLong(
+                account + FIGURES,
+                figures(account) + (1L << PLAYS_SHIFT) + Math.max(0, minute - latestMinute(account)));
     }
 
     private static long figures(long account) {

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.CapRule;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import java.util.stream.IntStream;

@@ -93,7 +93,8 @@ final class Prefetcher {
             int size = Head.listSize(account);
             lines.add(regions[at].playIndex.home(hashes[at]));
             if (Head.hasCompactList(account)) {
-                lines.add(CompactList.entry(list, size, CompactList.bucketOf(plays[at], precisions[keyIndex].heavyBits())));
+                lines.add(CompactList.entry(
+                        list, size, CompactList.bucketOf(plays[at], precisions[keyIndex].heavyBits())));
             } else {
                 int place = ExactList.likelyPlace(size, plays[at]);
                 lines.add(ExactList.address(list, Math.max(0, place - EXACT_REACH)));
@@ -113,7 +114,12 @@ final class Prefetcher {
         for (int at = 0; at < count; at++) {
             long account = account(at, keyIndex);
             if (Head.hasCompactList(account)) {
-                CompactList.listWords(regions[at].list(account), Head.listSize(account), precisions[keyIndex].heavyBits(), plays[at], lines);
+                CompactList.listWords(
+                        regions[at].list(account),
+                        Head.listSize(account),
+                        precisions[keyIndex].heavyBits(),
+                        plays[at],
+                        lines);
             }
         }
     }

@@ -1,11 +1,11 @@
 package hushcount.server.ledger.slot;
 
-import java.util.HashMap;
-import java.util.Map;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapAudit;
 import hushcount.privacy.PlayHistory;
 import hushcount.wire.HashRange;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -109,7 +109,8 @@ final class Repacker {
                 long account = Head.account(from.head(listener), keyIndex);
                 int number = listener * from.keys + keyIndex;
                 int added = starts[number + 1] - starts[number];
-                bytes += Head.listBytes(account, precisions[keyIndex]) + (added == 0 ? 0 : LIST_OVERHEAD_BYTES + (long) Long.BYTES * added);
+                bytes += Head.listBytes(account, precisions[keyIndex])
+                        + (added == 0 ? 0 : LIST_OVERHEAD_BYTES + (long) Long.BYTES * added);
                 if (added > 0 && precisions[keyIndex].isHeavy(account)) {
                     bytes += CompactList.bytes(CompactList.shape(0, true), precisions[keyIndex].heavyBits());
                 }
@@ -188,7 +189,8 @@ final class Repacker {
         for (int earlier = 0; earlier < keyIndex; earlier++) {
             long other = Head.account(head, earlier);
             if (Head.listBytes(other, precisions[earlier]) == Head.listBytes(account, precisions[keyIndex])
-                    && Memory.areEqual(to.list(other), to.list(account), Head.listBytes(account, precisions[keyIndex]))) {
+                    && Memory.areEqual(
+                            to.list(other), to.list(account), Head.listBytes(account, precisions[keyIndex]))) {
                 Head.moveList(account, Head.listOffset(other));
                 return true;
             }
@@ -206,7 +208,8 @@ final class Repacker {
         news.load(plays, starts[number], starts[number + 1], compact ? precision.heavyBits() : Play.FINGERPRINT_BITS);
         int size = oldSize + news.count();
         if (compact) {
-            size = writerFor(precision).merge(old, oldSize, Head.reference(account), news, list, Head.latestMinute(account));
+            size = writerFor(precision)
+                    .merge(old, oldSize, Head.reference(account), news, list, Head.latestMinute(account));
         } else {
             ExactList.merge(old, oldSize, news, history, list);
         }
