@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 
 /**
  * Decides where a listener's event counts: on the main key, on which rollups, and in which tallies. The verdict is the
- * main key's alone, and only an event that counts there is offered to the rollups. One per thread and day; it allocates
+ * main key's alone, and only an event that counts there is offered to the rollups, except to those that {@linkplain KeySpec#standsAlone stand alone}. One per thread and day; it allocates
  * nothing.
  *
  * <p>The caller fills {@link #capStates} and {@link #keyStates} for an event that is no duplicate, and asks {@link #fit}.
@@ -35,6 +35,12 @@ public final class Admission {
     /** Whether the event's main key is among the day's {@link PreferredKeys}. The caller keeps such events' tallies apart. */
     public boolean preferred;
 
+    /** A bit for each rollup that has a key for the event. The others neither count it nor tally it. */
+    public int offered = -1;
+
+    /** A bit for each rollup that stands alone. Only {@link #countOn} charges those. */
+    public final int standingAlone;
+
     private final boolean paces;
     private final boolean estimates;
     private final boolean measuresDelays;
@@ -47,6 +53,9 @@ public final class Admission {
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
         paces = parameters.caps().selfSet();
+        standingAlone = IntStream.range(0, parameters.keys().size())
+                .map(keyIndex -> parameters.keys().get(keyIndex).standsAlone() ? 1 << keyIndex : 0)
+                .sum();
         estimates = parameters.estimation().enabled();
         measuresDelays = parameters.versions().measuresDelays();
         rules = IntStream.range(0, parameters.capRules())
@@ -110,16 +119,15 @@ public final class Admission {
         if (samplesDelay(uncharged, capStates[0], listenerHash)) {
             sink.sampleDelay();
         }
-        for (int rollup = 1; rollup < rules.length; rollup++) {
-            Fit fit = rules[rollup].pacedFit(capStates[rollup], keyStates, minute, fingerprint);
-            capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute, 1);
-            countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
-        }
+        countedKeys |= countOn(offered & ~standingAlone, minute, fingerprint);
         if (tallyRules.length > 0) {
             tally(0, tierOfCounted(0, capStates[0], fingerprint, listenerHash), sink);
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
-            boolean counted = (countedKeys >>> rollup & 1) != 0;
+            if (!followsMainKey(rollup)) {
+ continue;
+}
+ boolean counted = (countedKeys >>> rollup & 1) != 0;
             tally(
                     rollup,
                     counted
@@ -130,6 +138,36 @@ public final class Admission {
         return countedKeys;
     }
 
+    /** Offers the event to the rollups with these bits, and returns the bits of those that count it. It adds to no tally. */
+    public int countOn(int rollups, int minute, long fingerprint) {
+        int counted = fitting(rollups, minute, fingerprint);
+        for (int rollup = 1; rollup < rules.length; rollup++) {
+            if ((rollups >>> rollup & 1) != 0) {
+                capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute, 1);
+            }
+            if ((counted >>> rollup & 1) != 0) {
+                var _ = charge(rollup, minute);
+            }
+        }
+        return counted;
+    }
+
+    /** What {@link #countOn} would return. It changes nothing. */
+    public int fitting(int rollups, int minute, long fingerprint) {
+        int fitting = 0;
+        for (int rollup = 1; rollup < rules.length; rollup++) {
+            if ((rollups >>> rollup & 1) != 0
+                    && rules[rollup].pacedFit(capStates[rollup], keyStates, minute, fingerprint) == Fit.FITS) {
+                fitting |= 1 << rollup;
+            }
+        }
+        return fitting;
+    }
+
+    private boolean followsMainKey(int keyIndex) {
+        return keyIndex == 0 || ((offered & ~standingAlone) >>> keyIndex & 1) != 0;
+    }
+
     /**
      * A short cut past the other steps, for the commonest event: a first play of the only key, which fits and adds to no
      * reserved key. What plainly fits would also fit if it were {@link #preferred}.
@@ -137,7 +175,8 @@ public final class Admission {
      * @return the listener's new cap state, or else 0
      */
     public long countFirstPlay(long capState, int minute, long fingerprint, long listenerHash) {
-        long charged = keyStates.length == 1 ? rules[0].afterFirstPlay(capState, minute) : 0;
+        boolean isOnlyKey = (offered & ((1 << keyStates.length) - 2)) == 0;
+ long charged = isOnlyKey ? rules[0].afterFirstPlay(capState, minute) : 0;
         if (charged == 0) {
             return 0;
         }
@@ -150,7 +189,7 @@ public final class Admission {
     /** Whether a refused event is in the sample. One that is not never will be. */
     public boolean samplesRefusal(long fingerprint) {
         for (int index = 0; index < tallyRules.length; index++) {
-            if (tierOfCapped(index, fingerprint) != TallyRule.NO_TIER) {
+            if (followsMainKey(index) && tierOfCapped(index, fingerprint) != TallyRule.NO_TIER) {
                 return true;
             }
         }
@@ -164,7 +203,9 @@ public final class Admission {
             ask(minute, (double) tallyRules[0].stride(mainTier), sink);
         }
         for (int index = 0; index < tallyRules.length; index++) {
-            tally(index, tierOfCapped(index, fingerprint), sink);
+            if (followsMainKey(index)) {
+tally(index, tierOfCapped(index, fingerprint), sink);
+}
         }
     }
 

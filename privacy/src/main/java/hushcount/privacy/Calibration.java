@@ -104,17 +104,36 @@ public record Calibration(
         return preferredKeys == null ? PreferredKeys.Filter.NONE : preferredKeys.filter();
     }
 
+    /** It also takes the index of a reserved key. */
+    public Publishing publishing(int keyIndex) {
+        return Tallies.isTally(keyIndex) ? Publishing.MINUTELY : parameters.keys().get(keyIndex).rule().publishing();
+    }
+
+    /** That of an encoded key on this day, or null if it has the day's own tree. */
+    public @Nullable Timetable timetable(int day, byte[] key, int offset, int length) {
+        Publishing publishing = publishing(KeyCodec.keyIndex(key, offset));
+        return switch (publishing) {
+            case MINUTELY -> null;
+            case HOURLY, DAILY -> Timetable.of(publishing);
+            case WATCHED -> WatchList.timetableOf(KeyCodec.decode(key, offset, length).getLast(), day);
+        };
+    }
+
     public RuleVersions versions() {
         return parameters.versions();
     }
 
-    /** The standard deviation of a key's noise. */
+    /** The standard deviation of a key's noise. For the watch list it is the most that any key has in any minute. */
     public double stddev(int keyIndex, int minute) {
         Objects.checkIndex(minute, Tree.MINUTES);
+        Publishing publishing = publishing(keyIndex);
+        if (publishing != Publishing.MINUTELY) {
+            return scale(keyIndex) * (publishing == Publishing.WATCHED ? WatchList.MOST_STDDEV : Math.sqrt(Timetable.of(publishing).covariance(minute, minute)));
+        }
         return scale(keyIndex) * Math.sqrt(Tree.covariance(levelShares, minute, minute));
     }
 
-    /** The standard deviation of the difference between one key's noise at two minutes of the day. */
+    /** The standard deviation of the difference between one key's noise at two minutes of the day, under the day's own tree. */
     public double stddevOfChange(int keyIndex, int from, int to) {
         double variance = Tree.covariance(levelShares, from, from)
                 + Tree.covariance(levelShares, to, to)

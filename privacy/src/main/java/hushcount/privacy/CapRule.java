@@ -82,7 +82,13 @@ public final class CapRule {
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
                 : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
-        charges = new Charges(calibration.levelShares());
+        Publishing publishing = calibration.publishing(keyIndex);
+        charges = switch (publishing) {
+            case MINUTELY -> new Charges(calibration.levelShares());
+            case HOURLY -> new Charges(Timetable.of(publishing).shares(), Timetable.of(publishing).step());
+            // One leaf gives n², which is enough under any tree, wherever it starts.
+            case DAILY, WATCHED -> new Charges(List.of(1.0), Tree.LEAVES);
+        };
     }
 
     public Fit fit(long listener, int[] keyStates, int minute) {

@@ -27,8 +27,16 @@ public final class Charges {
     /** By the number of levels from where two times part down to the leaves. */
     private final int[] overlaps;
 
+ private final int minutesInLeaf;
+
     /** @param levelShares each level's share of the budget, the total first */
     Charges(List<Double> levelShares) {
+        this(levelShares, 1);
+    }
+
+    /** For a tree whose first leaf starts at midnight. */
+    Charges(List<Double> levelShares, int minutesInLeaf) {
+        this.minutesInLeaf = minutesInLeaf;
         int levels = levelShares.size();
         overlaps = new int[levels];
         overlaps[0] = KeySpec.UNITS;
@@ -39,7 +47,11 @@ public final class Charges {
     }
 
     /** At least the inner product of two events' columns. A play that is not before the event counts as at its time. */
-    int overlap(int playTime, int time) {
+    int overlap(int playMinute, int minute) {
+        return minutesInLeaf == 1 ? overlapOfLeaves(playMinute, minute) : overlapOfLeaves(playMinute / minutesInLeaf, minute / minutesInLeaf);
+    }
+
+    private int overlapOfLeaves(int playTime, int time) {
         return overlaps[Integer.SIZE - Integer.numberOfLeadingZeros(Math.min(playTime, time) ^ time)];
     }
 

@@ -11,21 +11,30 @@ import org.jspecify.annotations.Nullable;
  * @param day since the epoch
  * @param knownKeys the hash of the file of its {@link KnownKeys}; null if it has none
  * @param salted whether salts enter its noise; stored formats 1 and 2 do not say, and have none
+ * @param catalogue the hash of the catalogue's file that is frozen with the day; null if its keys need none
  */
 public record DayPlan(
         int day,
         Calibration calibration,
         DaySecret secret,
         @Nullable String knownKeys,
-        @Nullable Boolean salted) {
+        @Nullable Boolean salted, @Nullable String catalogue) {
     private static final byte FINGERPRINT_DOMAIN = 'F';
 
     public DayPlan(int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys) {
         this(day, calibration, secret, knownKeys, true);
     }
 
+    public DayPlan(int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys, @Nullable Boolean salted) {
+        this(day, calibration, secret, knownKeys, salted, null);
+    }
+
     public DayPlan(int day, Calibration calibration, DaySecret secret) {
         this(day, calibration, secret, null);
+    }
+
+    public DayPlan withCatalogue(@Nullable String file) {
+        return new DayPlan(day, calibration, secret, knownKeys, salted, file);
     }
 
     public boolean hasSalts() {
@@ -66,6 +75,15 @@ public record DayPlan(
                 numbers.putInt(own.points()).putInt(own.perKey());
                 names.append(' ').append(own.repeats()).append(own.selfSet() ? " paced" : "");
             }
+        }
+        for (KeySpec rollup : parameters.rollups()) {
+            RollupRule rule = rollup.rule();
+            if (!rule.equals(RollupRule.PLAIN)) {
+                names.append(" %s %s %s %s".formatted(rollup.fields(), rule.publishing(), rule.fromCatalogue(), rule.where()));
+            }
+        }
+        if (catalogue != null) {
+            names.append(" catalogue ").append(catalogue);
         }
         if (knownKeys != null) {
             names.append(" known ").append(knownKeys);

@@ -57,6 +57,9 @@ public record Parameters(
                         .allMatch(key -> key.caps().equals(RollupCaps.NONE)),
                 "only a rollup can have caps of its own, and not under the first cap rule");
         Require.that(
+                keys.stream().limit(versions.rollupsHaveOwnCaps() ? 1 : MAX_KEYS).allMatch(key -> key.rule().equals(RollupRule.PLAIN)),
+                "only a rollup can have a filter, a timetable or the catalogue's fields, and not under the first cap rule");
+        Require.that(
                 !caps.selfSet() || versions.capsCanSetThemselves(),
                 "caps cannot set themselves under the first cap rule");
         Require.that(
@@ -73,12 +76,33 @@ public record Parameters(
     /** Parameters whose main key gets the share that the rollups leave, without estimates. */
     public static Parameters of(
             double epsilon, double delta, Lookups lookups, Caps caps, List<String> key, List<KeySpec> rollups) {
+        return new Parameters(epsilon, delta, lookups, caps, keysOf(key, rollups), Estimation.NONE);
+    }
+
+    private static List<KeySpec> keysOf(List<String> key, List<KeySpec> rollups) {
         int left =
                 KeySpec.UNITS - rollups.stream().mapToInt(KeySpec::shareUnits).sum();
         Require.that(left > 0, "each rollups.share must leave some budget for the key: together they must be under 1");
         List<KeySpec> keys = new ArrayList<>(rollups);
         keys.addFirst(new KeySpec(key, (double) left / KeySpec.UNITS));
-        return new Parameters(epsilon, delta, lookups, caps, keys, Estimation.NONE);
+        return keys;
+    }
+
+    public List<KeySpec> rollups() {
+        return keys.subList(1, keys.size());
+    }
+
+    /** With other rollups, and what they leave for the main key. Empty if the budget is too small for them. */
+    public Optional<Parameters> tryRollups(List<KeySpec> rollups) {
+        List<KeySpec> all = keysOf(keys.getFirst().fields(), rollups);
+        return Budget.canBeKept(epsilon, delta, caps, all, estimation, versions)
+                ? Optional.of(new Parameters(epsilon, delta, lookups, caps, all, estimation, versions))
+                : Optional.empty();
+    }
+
+    /** Whether ledgers need the day's catalogue to make its keys. */
+    public boolean needCatalogue() {
+        return keys.stream().anyMatch(key -> !key.rule().fromCatalogue().isEmpty());
     }
 
     public Parameters withEpsilon(double newEpsilon) {
@@ -135,9 +159,11 @@ public record Parameters(
         return versions.boundsState() && capsOf(keyIndex).points() > Caps.MOST_EXACT_POINTS;
     }
 
-    /** Every field that some key needs, once, in the order of first use. */
+    /** Every field that some key needs of an event, once, in the order of first use. */
     public List<String> fields() {
-        return keys.stream().flatMap(key -> key.fields().stream()).distinct().toList();
+        return keys.stream()
+                .flatMap(key -> key.fields().stream().filter(field -> !key.rule().fromCatalogue().contains(field)))
+                .distinct().toList();
     }
 
     /** The index of the key that has exactly these fields, or -1. */

@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import java.util.function.IntToDoubleFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.List;
  *
  * <p>Node 0 measures the day's total. Node n ≥ 1, with children 2n and 2n + 1, measures its left half's sum minus its
  * right half's. A node is measured with its level's share of the budget, and the shares add up to 1, so one event has
- * norm 1. Level 0 is the total and level 1 the root's difference.
+ * norm 1. Level 0 is the total and level 1 the root's difference. A {@link Timetable}'s tree is the same with fewer levels, as many as it has shares.
  */
 public final class Tree {
     public static final int MINUTES = 1440;
@@ -23,22 +24,30 @@ public final class Tree {
 
     /** The node of this level that lies above the minute. */
     public static int node(int level, int minute) {
-        return level == 0 ? 0 : (LEAVES + minute) >> (LEVELS - level);
+        return node(LEVELS, level, minute);
+    }
+
+    private static int node(int levels, int level, int leaf) {
+        return level == 0 ? 0 : ((1 << (levels - 1)) + leaf) >> (levels - level);
     }
 
     /** How much of that node's measurement the running total through the minute takes. */
     static double coefficient(int level, int minute) {
+        return coefficient(LEVELS, level, minute);
+    }
+
+    private static double coefficient(int levels, int level, int leaf) {
         if (level == 0) {
-            return (minute + 1.0) / LEAVES;
+            return (leaf + 1.0) / (1 << (levels - 1));
         }
-        int width = LEAVES >> (level - 1);
-        int covered = minute % width + 1;
+        int width = 1 << (levels - level);
+        int covered = leaf % width + 1;
         return (double) Math.min(covered, width - covered) / width;
     }
 
     /** The weight of that node's standard Gaussian in the minute's noise, for a multiplier and sensitivity of 1. */
     public static double weight(List<Double> shares, int level, int minute) {
-        return coefficient(level, minute) / Math.sqrt(shares.get(level));
+        return coefficient(shares.size(), level, minute) / Math.sqrt(shares.get(level));
     }
 
     /** The shares that make the day's mean squared error least, with the levels within an anchor span weighted. */
@@ -51,6 +60,24 @@ public final class Tree {
             boolean fine = level > 0 && LEAVES >> (level - 1) <= ANCHOR_SPAN;
             error[level] = Math.sqrt(error[level]) * (fine ? fineWeight : 1);
         }
+        return inProportionTo(error);
+    }
+
+    /** The same for the smallest tree that has so many leaves, with a weight on each one's squared error. */
+    static List<Double> bestShares(int leaves, IntToDoubleFunction weightOfLeaf) {
+        int levels = 1 + Integer.SIZE - Integer.numberOfLeadingZeros(leaves - 1);
+        double[] error = new double[levels];
+        for (int level = 0; level < levels; level++) {
+            for (int leaf = 0; leaf < leaves; leaf++) {
+                double coefficient = coefficient(levels, level, leaf);
+                error[level] += weightOfLeaf.applyAsDouble(leaf) * coefficient * coefficient;
+            }
+            error[level] = Math.sqrt(error[level]);
+        }
+        return List.copyOf(inProportionTo(error));
+    }
+
+    private static List<Double> inProportionTo(double[] error) {
         double total = Arrays.stream(error).reduce(0, Double::sum);
         List<Double> shares = new ArrayList<>();
         for (double part : error) {
@@ -62,7 +89,7 @@ public final class Tree {
     /** The covariance of two minutes' noise, for a multiplier and sensitivity of 1. */
     public static double covariance(List<Double> shares, int first, int second) {
         double sum = 0;
-        for (int level = 0; level < LEVELS && node(level, first) == node(level, second); level++) {
+        for (int level = 0; level < shares.size() && node(shares.size(), level, first) == node(shares.size(), level, second); level++) {
             sum += weight(shares, level, first) * weight(shares, level, second);
         }
         return sum;

@@ -1,5 +1,10 @@
 package hushcount.privacy.noise;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
@@ -19,8 +24,10 @@ public final class Publisher {
     public static final int NOT_LISTED = -1;
 
     private final Calibration calibration;
-    private final Gaussians gaussians;
+    private final int day;
+private final Gaussians gaussians;
     private final TreeNoise tree;
+ private final Map<List<Double>, TreeNoise> smallTrees = new HashMap<>();
     private final long[][] thresholds;
     /** By key index: rounded noise is larger with a chance under 2⁻¹⁹⁰. */
     private final long[] largestNoise;
@@ -29,8 +36,12 @@ public final class Publisher {
     private final long[] noise = new long[Tree.MINUTES];
     private Salts salts = Salts.NONE;
 
+    /** That of the key whose noise was derived last; null for the day's own tree. */
+    private @Nullable Timetable timetable;
+
     public Publisher(DayPlan plan) {
         calibration = plan.calibration();
+ day = plan.day();
         gaussians = new Gaussians(plan.secret(), plan.day());
         List<Double> shares = calibration.levelShares();
         tree = plan.hasSalts() ? new SaltedNoise(shares) : new UnsaltedNoise(shares);
@@ -62,17 +73,17 @@ public final class Publisher {
         return salts;
     }
 
-    /** The published count of any key, played or not. */
+    /** The published count of any key, played or not. In a minute in which the key has no release it is 0, whatever the count. */
     public long publish(byte[] key, int offset, int length, int minute, long exactCount) {
         deriveNoise(key, offset, length, minute, minute);
-        return exactCount + noise[minute];
+        return shows(minute) ? exactCount + noise[minute] : 0;
     }
 
     /** Turns {@code counts[first..last]}, indexed by minute, from exact counts into published ones. */
     public void publishSeries(byte[] key, int offset, int length, int first, int last, long[] counts) {
         deriveNoise(key, offset, length, first, last);
         for (int minute = first; minute <= last; minute++) {
-            counts[minute] += noise[minute];
+            counts[minute] = shows(minute) ? counts[minute] + noise[minute] : 0;
         }
     }
 
@@ -86,7 +97,7 @@ public final class Publisher {
         }
         deriveNoise(key, offset, length, first, last);
         for (int minute = first; minute <= last; minute++) {
-            if (exactCount + noise[minute] >= thresholds[keyIndex][minute]) {
+            if (shows(minute) && exactCount + noise[minute] >= thresholds[keyIndex][minute]) {
                 return minute;
             }
         }
@@ -103,13 +114,15 @@ public final class Publisher {
         if (Tallies.isTally(keyIndex)) {
             return Long.MAX_VALUE;
         }
-        boolean noisy = largestNoise[keyIndex] > 0;
+        boolean noisy = largestNoise[keyIndex] > 0 || calibration.publishing(keyIndex) != Publishing.MINUTELY;
         if (noisy) {
             deriveNoise(key, offset, length, first, last);
         }
         long bar = Long.MAX_VALUE;
         for (int minute = first; minute <= last; minute++) {
-            bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
+            if (!noisy || shows(minute)) {
+bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
+}
         }
         return Math.max(bar, calibration.floor(keyIndex));
     }
@@ -126,10 +139,31 @@ public final class Publisher {
     private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
         gaussians.select(key, offset, length);
-        tree.derive(gaussians, salts, first, last, unscaled);
         double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
+        timetable = calibration.timetable(day, key, offset, length);
+        if (timetable != null) {
+            deriveByLeaf(timetable, scale, first, last);
+            return;
+        }
+        tree.derive(gaussians, salts, first, last, unscaled);
         for (int minute = first; minute <= last; minute++) {
             noise[minute] = Math.round(scale * unscaled[minute]);
         }
+    }
+
+    private void deriveByLeaf(Timetable own, double scale, int first, int last) {
+        if (own.leafOf(last) >= 0) {
+            smallTrees
+                    .computeIfAbsent(own.shares(), SaltedNoise::new)
+                    .derive(gaussians, salts.byLeaf(own), Math.max(0, own.leafOf(first)), own.leafOf(last), unscaled);
+        }
+        for (int minute = first; minute <= last; minute++) {
+            noise[minute] = shows(minute) ? Math.round(scale * unscaled[own.leafOf(minute)]) : 0;
+        }
+    }
+
+    /** Whether that key's count has noise in this minute. No other minute may depend on it. */
+    private boolean shows(int minute) {
+        return timetable == null || (timetable.isPublished(minute) && timetable.leafOf(minute) >= 0);
     }
 }

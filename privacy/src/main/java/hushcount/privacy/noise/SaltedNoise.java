@@ -19,18 +19,20 @@ final class SaltedNoise implements TreeNoise {
     /** It leaves room up to 256, which is over 30 standard deviations of any total or difference. */
     private static final double UNIT = 0x1p-55;
 
-    private static final int ROOT_HEIGHT = Tree.LEVELS - 1;
     private static final Map<List<Double>, Spreads> BY_SHARES = new ConcurrentHashMap<>();
 
     private final Spreads spreads;
+ private final int rootHeight;
 
     /** By minute: the noise of all minutes before it. Set at each start of a block that was passed. */
     private final long[] before = new long[Tree.MINUTES + 1];
 
     /** By height: the total of the right half that is next. */
-    private final long[] rightHalves = new long[ROOT_HEIGHT];
+    private final long[] rightHalves = new long[Tree.LEVELS - 1];
 
+    /** With fewer shares than the day's tree has, the tree is smaller, and its leaves take the place of minutes. */
     SaltedNoise(List<Double> shares) {
+ rootHeight = shares.size() - 1;
         spreads = BY_SHARES.computeIfAbsent(shares, Spreads::new);
     }
 
@@ -40,7 +42,7 @@ final class SaltedNoise implements TreeNoise {
             long salt = salts.value(run);
             int end = Math.min(salts.end(run), last + 1);
             for (int drawnUntil = at; at < end; ) {
-                int height = Integer.numberOfTrailingZeros(Tree.LEAVES + at);
+                int height = Integer.numberOfTrailingZeros((1 << rootHeight) + at);
                 long total;
                 if (at < drawnUntil) {
                     total = rightHalves[height];
@@ -65,7 +67,7 @@ final class SaltedNoise implements TreeNoise {
     /** Given all minutes before the block. Each left half on the way down tells something of its parent's total. */
     private long expectedTotal(int start, int height) {
         long expected = 0;
-        for (int above = ROOT_HEIGHT; above > height; above--) {
+        for (int above = rootHeight; above > height; above--) {
             int half = 1 << (above - 1);
             if ((start & half) == 0) {
                 expected >>= 1;
@@ -79,8 +81,8 @@ final class SaltedNoise implements TreeNoise {
         return expected;
     }
 
-    private static int node(int minute, int height) {
-        return (Tree.LEAVES + minute) >> height;
+    private int node(int minute, int height) {
+        return ((1 << rootHeight) + minute) >> height;
     }
 
     private static long fixed(double spread, double gaussian) {
@@ -102,13 +104,13 @@ final class SaltedNoise implements TreeNoise {
         final long[] gains = new long[Tree.LEAVES];
 
         Spreads(List<Double> shares) {
-            fill(shares, 1, ROOT_HEIGHT, variance(shares, 0));
+            fill(shares, 1, shares.size() - 1, variance(shares, 0));
         }
 
         private void fill(List<Double> shares, int node, int height, BigDecimal total) {
             ofTotal[node] = Math.sqrt(total.doubleValue());
             if (height > 0) {
-                BigDecimal difference = variance(shares, Tree.LEVELS - height);
+                BigDecimal difference = variance(shares, shares.size() - height);
                 ofDifference[height] = Math.sqrt(difference.doubleValue());
                 BigDecimal gain = total.divide(total.add(difference), PRECISION);
                 gains[node] = gain.multiply(BigDecimal.TWO.pow(Long.SIZE))

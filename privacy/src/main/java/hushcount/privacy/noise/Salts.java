@@ -1,5 +1,6 @@
 package hushcount.privacy.noise;
 
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Require;
 import hushcount.privacy.Tree;
 import java.nio.ByteBuffer;
@@ -51,6 +52,14 @@ public final class Salts {
     /** Whether a next minute with this seed has a new salt. A minute that no ledger sealed by itself has the seed 0, and no events. */
     public boolean changeWith(long seed) {
         return seed != 0 && seed != lastSeed;
+    }
+
+    /** By a timetable's leaves in place of minutes. Each leaf has the salt of its last minute, in which it is published. */
+    Salts byLeaf(Timetable timetable) {
+        int[] firstLeaves = Arrays.stream(firstMinutes)
+                .map(minute -> Math.max(0, minute - timetable.first()) / timetable.step())
+                .toArray();
+        return new Salts(firstLeaves, values, lastSeed);
     }
 
     /** Each adds to the work of every later value. */

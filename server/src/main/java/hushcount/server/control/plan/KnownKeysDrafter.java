@@ -1,5 +1,6 @@
 package hushcount.server.control.plan;
 
+import hushcount.privacy.Publishing;
 import hushcount.env.Environment;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
@@ -111,13 +112,12 @@ public final class KnownKeysDrafter {
                     parameters, fits ? catalogue.field() : parameters.fields().getFirst());
             if (before instanceof View.Published published) {
                 IntStream.range(0, published.day().plan().calibration().floors().size())
-                        .forEach(keyIndex -> readListed(published, keyIndex, known));
+                        .filter(keyIndex -> published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
+.forEach(keyIndex -> readListed(published, keyIndex, known));
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
-                    .flatMap(ahead -> catalogue.itemsWith(Map.of(
-                            Catalogue.RELEASED,
-                            LocalDate.ofEpochDay((long) day + ahead).toString()))));
+                    .flatMap(ahead -> catalogue.itemsReleasedOn(day + ahead)));
             List<String> all = fits
                             && catalogue.rows() <= KnownKeys.MOST_IN_SET
                             && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
