@@ -1,5 +1,7 @@
 package hushcount.privacy;
 
+import java.util.List;
+
 /**
  * Decides whether a listener's next event fits the caps of the main key or of one rollup. Immutable, and it allocates nothing.
  *

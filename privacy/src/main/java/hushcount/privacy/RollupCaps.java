@@ -32,8 +32,8 @@ public record RollupCaps(
         if (repeats != null || points == null || perKey == null) {
             return new RollupCaps(points, perKey, repeats);
         }
-        boolean spaced = mainRepeats == Repeats.SPACED && perKey <= Caps.MAX_PER_KEY_SPACED;
-        return new RollupCaps(points, perKey, spaced ? Repeats.SPACED : Repeats.SQUARED);
+        boolean followsMain = mainRepeats != null && perKey <= Caps.maxPerKey(mainRepeats);
+ return new RollupCaps(points, perKey, followsMain ? mainRepeats : Repeats.SQUARED);
     }
 
     /** A rollup needs no cap by the hour: the main key's has been applied to its events. */

@@ -2,6 +2,9 @@ package hushcount.server.catalogue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
+import hushcount.privacy.WatchList;
+import hushcount.formats.Minutes;
 import hushcount.formats.Json;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
@@ -29,11 +32,18 @@ public final class Catalogue {
     public static final String VALUE_SEPARATOR = "; ";
 
     public static final String RELEASED = "released";
-    public static final List<String> DETAILS = List.of("title", "artist", "album", "label", RELEASED);
-    public static final Catalogue EMPTY =
-            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0), 0);
+    public static final List<String> DETAILS = List.of("title", "artist", "album", "label", RELEASED, "artist_id", "album_id");
 
-    static final int VERSION = 1;
+    /** By a column of ids, the column of the names that it tells apart. */
+    public static final Map<String, String> NAME_COLUMNS = Map.of("artist_id", "artist", "album_id", "album");
+
+    public static final Catalogue EMPTY =
+            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0), 0, 0);
+
+    static final int VERSION = 2;
+
+    /** Rows of version 1 have no ids. */
+    private static final int DETAILS_OF_VERSION_1 = 5;
 
     interface Bytes {
         ByteBuffer at(int offset, int length);
@@ -44,11 +54,19 @@ public final class Catalogue {
 
     /** One row. A cell that is not filled is empty text. */
     public record Row(String item, List<String> details) {
+        /** A name without an id is its own id, since no field of a key may be empty. */
         public String get(String column) {
-            return details.get(DETAILS.indexOf(column));
+            String cell = details.get(DETAILS.indexOf(column));
+            String names = cell.isEmpty() ? NAME_COLUMNS.get(column) : null;
+ return names == null ? cell : get(names);
         }
 
-        /** Its details, but for the date. */
+        /** Empty if the row has no date, or only a date. */
+        public String timeOfRelease() {
+            return get(RELEASED).contains("T") ? get(RELEASED) : "";
+        }
+
+        /** Its details, but for the date and the ids. */
         public Stream<String> names() {
             return details.subList(0, DETAILS.indexOf(RELEASED)).stream();
         }
@@ -63,13 +81,15 @@ public final class Catalogue {
     private final Bytes file;
     private final Summary summary;
     private final int firstIndex;
+ private final int storedDetails;
     private final Scope scope;
     /** This one, without its scope. */
     private final Catalogue whole;
 
     private volatile List<Row> lastFound = List.of();
 
-    private Catalogue(String id, Bytes file, Summary summary, int firstIndex) {
+    private Catalogue(String id, Bytes file, Summary summary, int firstIndex, int storedDetails) {
+ this.storedDetails = storedDetails;
         this.id = id;
         this.file = file;
         this.summary = summary;
@@ -83,6 +103,7 @@ public final class Catalogue {
         file = whole.file;
         summary = whole.summary;
         firstIndex = whole.firstIndex;
+ storedDetails = whole.storedDetails;
         this.scope = scope;
         this.whole = whole;
     }
@@ -120,17 +141,18 @@ public final class Catalogue {
         return id.isEmpty() ? Optional.of(EMPTY) : files.content(id).map(content -> read(id, content));
     }
 
-    private static Catalogue read(String id, CheckedFile content) {
+    static Catalogue read(String id, CheckedFile content) {
         CheckedFile.Reader file = content.reader();
         int end = Math.toIntExact(content.size() - 2 * Integer.BYTES);
         ByteBuffer tail = file.at(end, 2 * Integer.BYTES);
-        if (tail.getInt(Integer.BYTES) != VERSION) {
+        int version = tail.getInt(Integer.BYTES);
+ if (version < 1 || version > VERSION) {
             throw new IllegalStateException("the catalogue needs a later hushcount");
         }
         byte[] json = file.bytes(end - tail.getInt(0), tail.getInt(0));
         Summary summary = Json.read(json, Summary.class);
         int indexBytes = (1 + summary.columns.size()) * summary.rows * Long.BYTES;
-        return new Catalogue(id, file::at, summary, end - json.length - indexBytes);
+        return new Catalogue(id, file::at, summary, end - json.length - indexBytes, version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size());
     }
 
     /** By which another node finds the same catalogue. */
@@ -198,6 +220,18 @@ public final class Catalogue {
                 .mapToObj(offset -> rowAt(offset).item);
     }
 
+    /** The items that come out on a UTC day, with or without a time. */
+    public Stream<String> itemsReleasedOn(int day) {
+        return Stream.concat(itemsWith(Map.of(RELEASED, Minutes.formatDay(day))), itemsReleasedAt(Minutes.firstOf(day), Minutes.lastOf(day)));
+    }
+
+    /** The items whose time of release is one of these minutes. */
+    public Stream<String> itemsReleasedAt(int firstMinute, int lastMinute) {
+        return IntStream.rangeClosed(firstMinute, lastMinute)
+                .boxed()
+                .flatMap(minute -> itemsWith(Map.of(RELEASED, WatchList.timeOf(minute))));
+    }
+
     /** Among the rows with these details. A set of the items seen so far could outgrow the heap. */
     private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
         Row row = rowAt(offset);
@@ -258,10 +292,11 @@ public final class Catalogue {
 
     private Row rowAt(int offset) {
         List<String> cells = new ArrayList<>(1 + DETAILS.size());
-        for (int at = offset; cells.size() <= DETAILS.size(); at = skip(file, at, 1)) {
+        for (int at = offset; cells.size() <= storedDetails; at = skip(file, at, 1)) {
             cells.add(new String(cell(file, at, 0), UTF_8));
         }
-        return new Row(cells.getFirst(), cells.subList(1, cells.size()));
+        cells.addAll(Collections.nCopies(DETAILS.size() - storedDetails, ""));
+ return new Row(cells.getFirst(), cells.subList(1, cells.size()));
     }
 
     /** A cell is its length, in two bytes, and its UTF-8. */

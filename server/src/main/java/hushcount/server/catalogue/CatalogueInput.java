@@ -49,7 +49,7 @@ public record CatalogueInput(
         }
         ReleaseDates dates = new ReleaseDates(dateFormat);
         List<ListCells> lists = Catalogue.DETAILS.stream()
-                .map(detail -> new ListCells(detail, separators.get(detail)))
+                .map(detail -> new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
                 .toList();
         KeyRecords records = new KeyRecords(
                 in, EventLayout.ofFields(columns, details, renamed).withArrays(), keepsSpaces);
@@ -66,21 +66,40 @@ public record CatalogueInput(
             // An export repeats a track for each region, and its artists times its regions could pass the limit of
             // rows.
             if (rowCount(values, records.line()) == 1 || !values.equals(previous)) {
-                addEachCombination(values, new ArrayList<>(), out);
-            }
+                for (List<String> row : rowsOf(values)) {
+ out.add(row);
+}
+}
             previous = values;
         }
         if (out.rows() == 0) {
             throw new BadInputException("it has no records");
         }
-        return Stream.concat(lists.stream().flatMap(list -> list.note().stream()), records.notes().stream())
+        return Stream.of(lists.stream().flatMap(list -> list.note().stream()), dates.note().stream(), records.notes().stream()).flatMap(notes -> notes)
                 .toList();
+    }
+
+    /** The column whose values go one to one with this column's: that of the names for ids, and otherwise itself. */
+    private static String nameColumnOf(String detail) {
+        return Catalogue.NAME_COLUMNS.getOrDefault(detail, detail);
+    }
+
+    /** The same for a place in a record's values, which start with the item. */
+    private static int partnerOf(int cell) {
+        return cell == 0 ? 0 : 1 + Catalogue.DETAILS.indexOf(nameColumnOf(Catalogue.DETAILS.get(cell - 1)));
     }
 
     private static long rowCount(List<List<String>> values, long line) throws BadInputException {
         long rows = 1;
-        for (List<String> names : values) {
-            rows *= names.size();
+        for (int cell = 0; cell < values.size(); cell++) {
+            List<String> own = values.get(cell);
+            if (partnerOf(cell) == cell) {
+                rows *= own.size();
+            } else if (!own.equals(List.of("")) && own.size() != values.get(partnerOf(cell)).size()) {
+                String column = Catalogue.DETAILS.get(cell - 1);
+                throw new BadInputException("line %d: \"%s\" must have one id for each %s, in the same order"
+                        .formatted(line, column, nameColumnOf(column)));
+            }
             if (rows > CatalogueWriter.MOST_ROWS_OF_ITEM) {
                 throw new BadInputException(
                         "line %d: its lists make more than 1,000 records, the limit for one id".formatted(line));
@@ -89,17 +108,26 @@ public record CatalogueInput(
         return rows;
     }
 
-    /** A filter by an artist and a label must find the track under each pair. */
-    private static void addEachCombination(List<List<String>> values, List<String> row, CatalogueWriter out)
-            throws IOException {
-        if (row.size() == values.size()) {
-            out.add(row);
+    /** Each combination, since a filter by an artist and a label must find the track under each pair. An id stays with its name. */
+    private static List<List<String>> rowsOf(List<List<String>> values) {
+        List<List<String>> rows = new ArrayList<>(1);
+        addEachCombination(values, new int[values.size()], new ArrayList<>(), rows);
+        return rows.size() == 1 ? rows : rows.stream().distinct().toList();
+    }
+
+    private static void addEachCombination(List<List<String>> values, int[] chosen, List<String> row, List<List<String>> rows) {
+        int cell = row.size();
+        if (cell == values.size()) {
+            rows.add(List.copyOf(row));
             return;
         }
-        for (String value : values.get(row.size())) {
-            row.add(value);
-            addEachCombination(values, row, out);
-            row.removeLast();
+        List<String> own = values.get(cell);
+        for (chosen[cell] = 0; chosen[cell] < own.size(); chosen[cell]++) {
+            if (own.size() == 1 || chosen[cell] == chosen[partnerOf(cell)]) {
+                row.add(own.get(chosen[cell]));
+                addEachCombination(values, chosen, row, rows);
+                row.removeLast();
+            }
         }
     }
 

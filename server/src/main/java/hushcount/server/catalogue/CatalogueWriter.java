@@ -45,11 +45,11 @@ public final class CatalogueWriter implements Closeable {
         filled.set(0);
     }
 
-    /** Takes the item, and then each of {@link Catalogue#DETAILS} or empty text. */
+    /** Takes the item, and then each of {@link Catalogue#DETAILS} or empty text. The last ones may be left out. */
     public void add(List<String> cells) throws IOException {
         int mebibytesBefore = out.size() >> 20;
         for (int cell = 0; cell < CELLS; cell++) {
-            byte[] text = cells.get(cell).getBytes(UTF_8);
+            byte[] text = cell < cells.size() ? cells.get(cell).getBytes(UTF_8) : new byte[0];
             out.writeChar(text.length);
             out.write(text);
             filled.set(cell, filled.get(cell) || text.length > 0);

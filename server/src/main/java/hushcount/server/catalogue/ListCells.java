@@ -21,7 +21,7 @@ final class ListCells {
     private static final Pattern OTHER_SEPARATOR = Pattern.compile(", ?|; ?| ?\\| ?| / | feat\\. | ft\\. ");
     private static final Pattern OWN_SEPARATOR = Pattern.compile(Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$");
     /** Titles and albums have semicolons of their own, as "Symphony No. 1; Tragic Overture" does. */
-    private static final List<String> SPLIT_BY_DEFAULT = List.of("artist", "label", Catalogue.RELEASED);
+    private static final List<String> SPLIT_BY_DEFAULT = List.of("artist", "artist_id", "label", Catalogue.RELEASED);
 
     private final String column;
     private final @Nullable Pattern separator;
@@ -48,7 +48,7 @@ final class ListCells {
     }
 
     /**
-     * The cell's distinct names, or empty text alone if it has none.
+     * The cell's names, or empty text alone if it has none.
      *
      * @param items the elements of a JSON array that stood in the cell's place, which are never split further
      */
@@ -94,7 +94,6 @@ final class ListCells {
     private static List<String> cleaned(Stream<String> names) {
         List<String> filled = names.map(KeyRecords::withoutOuterSpaces)
                 .filter(name -> !name.isEmpty())
-                .distinct()
                 .toList();
         return filled.isEmpty() ? List.of("") : filled;
     }

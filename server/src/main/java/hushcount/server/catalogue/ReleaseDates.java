@@ -1,5 +1,9 @@
 package hushcount.server.catalogue;
 
+import java.time.ZoneId;
+import java.time.LocalDateTime;
+import java.time.ZonedDateTime;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -26,7 +30,13 @@ final class ReleaseDates {
     /** It is of the last century, so that a pattern with a year of two digits fails to read it back. */
     private static final LocalDate SAMPLE = LocalDate.of(1999, 3, 24);
 
+    /** RFC 3339, or as PostgreSQL and BigQuery write it. Without its offset, a time could be anywhere's. */
+    private static final Pattern TIMED = Pattern.compile(
+            "([0-9]{4}-[0-9]{2}-[0-9]{2})[Tt ]([0-9]{2}:[0-9]{2})(?::[0-9]{2}(?:\\.[0-9]+)?)? ?([Zz]|UTC|[-+][0-9]{2}(?::?[0-9]{2})?)?");
+
     private final @Nullable DateTimeFormatter pattern;
+
+    private long timesWithoutOffset;
 
     /** @param pattern as {@link DateTimeFormatter} takes it */
     ReleaseDates(@Nullable String pattern) {
@@ -54,8 +64,15 @@ final class ReleaseDates {
                         .formatted(pattern));
     }
 
-    /** As 2026-03-06, 2026-03 or 2026, or empty text for a database's date of zeros. Nothing if it is no date. */
+    /** As 2026-03-06T05:00Z, 2026-03-06, 2026-03 or 2026, or empty text for a database's date of zeros. Nothing if it is no date. */
     Optional<String> read(String text) {
+        Matcher timed = TIMED.matcher(text);
+        if (timed.matches() && !text.startsWith("0000")) {
+            if (timed.group(3) != null) {
+                return readTime(timed);
+            }
+            timesWithoutOffset += timed.group(2).equals("00:00") ? 0 : 1;
+        }
         if (pattern != null) {
             try {
                 return Optional.of(LocalDate.parse(text, pattern).toString());
@@ -65,6 +82,26 @@ final class ReleaseDates {
             }
         }
         return readYearFirst(text);
+    }
+
+    /** A warning, if some cells' times were left out. */
+    Optional<String> note() {
+        return timesWithoutOffset == 0
+                ? Optional.empty()
+                : Optional.of(String.format(
+                        Locale.ROOT,
+                        "Cells of released whose time has no offset from UTC, and was left out: %,d. To have those releases watched, write their times as in 2026-03-06T05:00Z.",
+                        timesWithoutOffset));
+    }
+
+    private static Optional<String> readTime(Matcher timed) {
+        try {
+            ZonedDateTime time = LocalDateTime.parse(timed.group(1) + "T" + timed.group(2))
+                    .atZone(ZoneId.of(timed.group(3).toUpperCase(Locale.ROOT)));
+            return Optional.of(WatchList.timeOf(Math.floorDiv(time.toEpochSecond(), 60)));
+        } catch (DateTimeException e) {
+            return Optional.empty();
+        }
     }
 
     private static Optional<String> readYearFirst(String text) {

@@ -13,18 +13,18 @@ import java.util.stream.Stream;
  * What one reader may see of the catalogue's rows and of the keys.
  *
  * @param where under each key field or column, the values of which a key must have one; empty for all keys
- * @param today rows that are released after this date are hidden; empty if none is
+ * @param now rows that are released after this minute, written as in the catalogue, are hidden; empty if none is
  */
-public record Scope(Map<String, List<String>> where, String today) {
+public record Scope(Map<String, List<String>> where, String now) {
     public static final Scope ALL = new Scope(Map.of(), "");
 
     boolean shows(Catalogue.Row row, String itemField) {
         return isReleased(row) && covers(row, itemField);
     }
 
-    /** A month or a year sorts before its days, so it counts from its first. A row without a date is released. */
+    /** A day, a month or a year sorts before its minutes, so it counts from its first. A row without a date is released. */
     private boolean isReleased(Catalogue.Row row) {
-        return today.isEmpty() || row.get(Catalogue.RELEASED).compareTo(today) <= 0;
+        return now.isEmpty() || row.get(Catalogue.RELEASED).compareTo(now) <= 0;
     }
 
     private boolean covers(Catalogue.Row row, String itemField) {
@@ -67,7 +67,7 @@ public record Scope(Map<String, List<String>> where, String today) {
 
     /** Whether a key's own fields name an album, say, of which the catalogue has only unreleased rows. */
     boolean isEmbargoed(Map<String, String> key, Catalogue whole) {
-        Map<String, String> details = today.isEmpty() ? Map.of() : detailsIn(key, whole);
+        Map<String, String> details = now.isEmpty() ? Map.of() : detailsIn(key, whole);
         return !details.isEmpty()
                 && rowsByItem(key, details, whole)
                         .noneMatch(rows -> rows.stream().anyMatch(this::isReleased))
@@ -91,7 +91,7 @@ public record Scope(Map<String, List<String>> where, String today) {
     }
 
     public void writeTo(ByteWriter out) {
-        out.writeString(today).writeVarint(where.size());
+        out.writeString(now).writeVarint(where.size());
         new TreeMap<>(where).forEach((name, values) -> {
             out.writeString(name).writeVarint(values.size());
             values.forEach(out::writeString);
@@ -99,7 +99,7 @@ public record Scope(Map<String, List<String>> where, String today) {
     }
 
     public static Scope readFrom(ByteReader in) {
-        String today = in.readString();
+        String now = in.readString();
         Map<String, List<String>> where = new HashMap<>();
         for (int names = in.readCount(); names > 0; names--) {
             List<String> values = new ArrayList<>();
@@ -108,6 +108,6 @@ public record Scope(Map<String, List<String>> where, String today) {
                 values.add(in.readString());
             }
         }
-        return new Scope(where, today);
+        return new Scope(where, now);
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -79,6 +80,7 @@ final class ControllerLeader {
     private final FirstMinutes firstMinutes;
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
+ private final CataloguePlanner catalogues;
     private final WitnessedLog log;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
@@ -96,6 +98,7 @@ final class ControllerLeader {
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
+ catalogues = new CataloguePlanner(env, office.drafter().files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
@@ -229,11 +232,18 @@ final class ControllerLeader {
         // Both are asked every time, so that their waits run side by side.
         Optional<Parameters> parameters = caps.next(state(), nowMillis);
         Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), nowMillis);
-        return parameters.flatMap(chosen -> known.map(choice -> new DayPlan(
-                day,
-                Calibration.of(chosen).preferring(choice.preferred()),
-                DaySecret.generate(env.secureRandom()),
-                choice.file())));
+        if (parameters.isEmpty() || known.isEmpty()) {
+            return Optional.empty();
+        }
+        return catalogues.next(state(), nowMillis).map(frozen -> {
+            Parameters chosen = frozen.applyTo(parameters.get(), state().policy().settings().watch());
+            return new DayPlan(
+                            day,
+                            Calibration.of(chosen).preferring(known.get().preferred()),
+                            DaySecret.generate(env.secureRandom()),
+                            known.get().file())
+                    .withCatalogue(chosen.needCatalogue() && frozen.catalogue().rows() > 0 ? frozen.catalogue().id() : null);
+        });
     }
 
     private ControllerState state() {

@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.privacy.WatchList;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
@@ -45,7 +46,7 @@ public final class Access {
         return new Listings(env, new ScopedCounters(counters.forRequest(minute), seen), seen, room);
     }
 
-    /** The embargo goes by the day that is being published, which neither this node's clock nor the request can move ahead. */
+    /** The embargo goes by the minute that is being published, which neither this node's clock nor the request can move ahead. */
     private Scope scopeOf(Token token) {
         Grant grant = token.grant();
         // A label's token sees only that label's records, so those are its own.
@@ -56,7 +57,6 @@ public final class Access {
                 grant.where(),
                 seesAhead
                         ? ""
-                        : Minutes.formatDay(
-                                Minutes.day(releases.view().progress().nextMinute())));
+                        : WatchList.timeOf(releases.view().progress().nextMinute()));
     }
 }

@@ -1,5 +1,7 @@
 package hushcount.server.settings;
 
+import java.util.Objects;
+import hushcount.privacy.WatchList;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
 import java.time.Duration;
@@ -10,17 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retentionDays how long a closed day stays readable; 0 keeps it for ever
  * @param cellSize how many nodes a cell should have, from now on; null leaves it to the cluster
+ * @param watch for the days on which the catalogue names releases; stored formats 1 to 3 have the default
  */
 public record Settings(
         Parameters privacy,
         Duration lateness,
         Duration earliness,
         int retentionDays,
-        @Nullable Integer cellSize) {
+        @Nullable Integer cellSize, WatchList watch) {
     public static final Settings DEFAULT =
             new Settings(Parameters.DEFAULT, Duration.ofHours(1), Duration.ofMinutes(5), 0);
 
     public Settings {
+ watch = Objects.requireNonNullElse(watch, WatchList.DEFAULT);
         if (lateness.isNegative() || lateness.compareTo(Duration.ofDays(1)) > 0) {
             throw new IllegalArgumentException("time.lateness must be between 0 and 24h");
         }
@@ -39,7 +43,7 @@ public record Settings(
 
     /** Settings that leave the cells to the cluster. */
     public Settings(Parameters privacy, Duration lateness, Duration earliness, int retentionDays) {
-        this(privacy, lateness, earliness, retentionDays, null);
+        this(privacy, lateness, earliness, retentionDays, null, WatchList.DEFAULT);
     }
 
     /** The same, under no newer rules than these. Throws {@link IllegalArgumentException} if those cannot keep them. */
@@ -47,11 +51,11 @@ public record Settings(
         RuleVersions own = privacy.versions();
         return own.capRule() <= rules.capRule() && own.estimator() <= rules.estimator()
                 ? this
-                : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize);
+                : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize, watch);
     }
 
     public Settings withCellSize(int nodes) {
-        return new Settings(privacy, lateness, earliness, retentionDays, nodes);
+        return new Settings(privacy, lateness, earliness, retentionDays, nodes, watch);
     }
 
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */

@@ -2,6 +2,7 @@ package hushcount.server.settings;
 
 import static java.util.Objects.requireNonNullElse;
 
+import hushcount.privacy.WatchList;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
@@ -21,8 +22,6 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Settings as operators write them. Every fault is an {@link IllegalArgumentException} that names the setting. */
 public final class SettingsToml {
-    private static final List<Repeats> REPEATS = List.of(Repeats.SQUARED, Repeats.SPACED);
-
     private static final List<String> NAMES = List.of(
             "key",
             "privacy.epsilon",
@@ -44,6 +43,11 @@ public final class SettingsToml {
             "rollups.points",
             "rollups.per_key",
             "rollups.repeats",
+"rollups.from_catalogue",
+"rollups.where",
+"rollups.publish",
+"watch.share",
+"watch.points",
             "retention.days",
             "cluster.cell_size");
 
@@ -52,14 +56,26 @@ public final class SettingsToml {
     public static Settings parse(String toml) {
         TomlTable root = new TomlTable("", tree(toml), NAMES);
         TomlTable time = root.table("time");
-        return new Settings(
-                parameters(root),
+        Parameters parameters = parameters(root);
+ return new Settings(parameters,
                 requireNonNullElse(time.duration("lateness"), Settings.DEFAULT.lateness()),
                 requireNonNullElse(time.duration("earliness"), Settings.DEFAULT.earliness()),
                 requireNonNullElse(
                         root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
                         Settings.DEFAULT.retentionDays()),
-                root.table("cluster").positiveInteger("cell_size", Integer.MAX_VALUE));
+                root.table("cluster").positiveInteger("cell_size", Integer.MAX_VALUE), watch(root.table("watch"), parameters));
+    }
+
+    /** The default gives way where it does not fit, but a watch list that was asked for must. */
+    private static WatchList watch(TomlTable table, Parameters parameters) {
+        Double share = table.number("share");
+        Integer points = table.positiveInteger("points", Caps.MOST_EXACT_POINTS);
+        WatchList watch = new WatchList(requireNonNullElse(share, WatchList.DEFAULT.share()), requireNonNullElse(points, WatchList.DEFAULT.points()));
+        if ((share != null || points != null) && watch.share() > 0 && !watch.fitsBeside(parameters)) {
+            throw new IllegalArgumentException(
+                    "watch.share must be under what the rollups leave for the key, and cannot go with seven rollups or with caps.prefer_known_keys");
+        }
+        return watch;
     }
 
     /**
@@ -122,14 +138,9 @@ public final class SettingsToml {
         lines.add("\n[time]");
         lines.add("lateness = \"" + Durations.format(settings.lateness()) + "\"");
         lines.add("earliness = \"" + Durations.format(settings.earliness()) + "\"");
-        for (KeySpec rollup : privacy.keys().subList(1, privacy.keys().size())) {
-            lines.addAll(List.of("\n[[rollups]]", fieldsLine("key", rollup.fields()), "share = " + rollup.share()));
-            RollupCaps own = rollup.caps();
-            addIfGiven(lines, "points", own.points());
-            addIfGiven(lines, "per_key", own.perKey());
-            if (own.repeats() != null) {
-                lines.add("repeats = " + quoted(own.repeats()));
-            }
+        privacy.rollups().forEach(rollup -> lines.addAll(RollupToml.format(rollup)));
+        if (!settings.watch().equals(WatchList.DEFAULT)) {
+            lines.addAll(List.of("\n[watch]", "share = " + settings.watch().share(), "points = " + settings.watch().points()));
         }
         if (settings.retentionDays() > 0) {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
@@ -140,7 +151,7 @@ public final class SettingsToml {
         return String.join("\n", lines) + "\n";
     }
 
-    private static void addIfGiven(List<String> lines, String name, @Nullable Integer value) {
+    static void addIfGiven(List<String> lines, String name, @Nullable Integer value) {
         if (value != null) {
             lines.add(name + " = " + value);
         }
@@ -175,7 +186,7 @@ public final class SettingsToml {
                         caps(caps),
                         key,
                         root.tables("rollups").stream()
-                                .map(rollup -> rollup(rollup, caps.choice("repeats", REPEATS)))
+                                .map(rollup -> RollupToml.parse(rollup, key, caps.choice("repeats", Repeats.class)))
                                 .toList())
                 .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.fieldNames("by"), key));
     }
@@ -185,37 +196,18 @@ public final class SettingsToml {
                         table.positiveInteger("points", Caps.MAX_POINTS),
                         table.positiveInteger("per_key", Caps.MAX_PER_KEY),
                         table.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
-                        table.choice("repeats", REPEATS))
+                        table.choice("repeats", Repeats.class))
                 .expecting(
                         table.positiveInteger("expected_events", Caps.MAX_POINTS),
                         table.positiveInteger("expected_listeners", Integer.MAX_VALUE));
         return table.isOn("prefer_known_keys") ? caps.preferringKnownKeys() : caps;
     }
 
-    private static KeySpec rollup(TomlTable table, @Nullable Repeats mainRepeats) {
-        List<String> fields = table.fieldNames("key");
-        Double share = table.number("share");
-        if (fields == null || share == null) {
-            throw new IllegalArgumentException("rollups." + (fields == null ? "key" : "share")
-                    + " is missing: each [[rollups]] needs a key and a share");
-        }
-        RollupCaps caps = RollupCaps.withDefaults(
-                table.positiveInteger("points", Caps.MAX_POINTS),
-                table.positiveInteger("per_key", Caps.MAX_PER_KEY),
-                table.choice("repeats", REPEATS),
-                mainRepeats);
-        try {
-            return new KeySpec(fields, share, caps);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("rollups: " + e.getMessage(), e);
-        }
-    }
-
     private static String fieldsLine(String name, List<String> fields) {
         return name + " = " + TomlTable.listOf(fields);
     }
 
-    private static String quoted(Enum<?> choice) {
+    static String quoted(Enum<?> choice) {
         return "\"" + choice.name().toLowerCase(Locale.ROOT) + "\"";
     }
 }

@@ -1,5 +1,7 @@
 package hushcount.server.settings;
 
+import java.util.TreeMap;
+import java.util.Map;
 import hushcount.formats.Json;
 import java.time.Duration;
 import java.util.Arrays;
@@ -109,6 +111,23 @@ final class TomlTable {
             }
         }
         return names;
+    }
+
+    /** A table of fields, each with one value or a list of them. It is empty if it is left out. */
+    Map<String, List<String>> valuesByField(String name) {
+        String expected = "fields with their values in quotes, such as { type = \"save\" } or { type = [\"play\", \"save\"] }";
+        if (node.has(name) && !node.get(name).isObject()) {
+            throw wrong(name, expected);
+        }
+        Map<String, List<String>> byField = new TreeMap<>();
+        for (Map.Entry<String, JsonNode> field : node.path(name).properties()) {
+            List<JsonNode> values = field.getValue().isArray() ? field.getValue().valueStream().toList() : List.of(field.getValue());
+            if (!values.stream().allMatch(JsonNode::isString)) {
+                throw wrong(name, expected);
+            }
+            byField.put(field.getKey(), values.stream().map(JsonNode::stringValue).distinct().toList());
+        }
+        return byField;
     }
 
     static String listOf(List<String> names) {

@@ -1,5 +1,6 @@
 package hushcount.server.control.plan;
 
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.privacy.Publishing;
 import hushcount.env.Environment;
 import hushcount.privacy.KnownKeys;
@@ -54,7 +55,11 @@ public final class KnownKeysDrafter {
         this.heap = heap;
     }
 
-    /** On the controller's thread. It stops the draft before, and begins once that has let go. Cancelling stops it too. */
+    public LocalFiles files() {
+ return files;
+}
+
+ /** On the controller's thread. It stops the draft before, and begins once that has let go. Cancelling stops it too. */
     CompletableFuture<Choice> draft(View view, Parameters parameters, int day, View.Standing before) {
         CompletableFuture<Choice> result = new CompletableFuture<>();
         newest.cancel(false);

@@ -53,7 +53,7 @@ public record KeyFilter(
     public KeyFilter within(Catalogue seen, List<String> keyFields) {
         // Most listings of most readers need no catalogue, and so go on while a node lacks its copy.
         boolean judgesKeys = !seen.scope().where().isEmpty()
-                || (!seen.scope().today().isEmpty() && !Collections.disjoint(keyFields, seen.columns()));
+                || (!seen.scope().now().isEmpty() && !Collections.disjoint(keyFields, seen.columns()));
         int item = keyFields.indexOf(seen.field());
         return judgesKeys
                 ? new KeyFilter(keyIndex, fields, words, seen.id(), item, details, seen.scope(), keyFields)

@@ -2,6 +2,7 @@ package hushcount.server.ledger.state;
 
 import static hushcount.server.ledger.table.EventBlock.CAPACITY;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.FieldHasher;
@@ -71,6 +72,27 @@ public final class BlockKeys {
                 out[key][event] = fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
             }
         }
+    }
+
+    /** The block's events and keys. Writing a key may replace the array. */
+    byte[] array() {
+        return bytes.array();
+    }
+
+    /** Where a value of an event starts in that array, with its length. */
+    int valueOffset(int event, int field) {
+        return KeyCodec.fieldOffset(bytes.array(), events.valuesOffsets[event] - 1 - origin, field);
+    }
+
+    /** Starts a key that takes the place of the event's present one. The caller writes its fields, and calls {@link #endKey}. */
+    ByteWriter beginKey(int key, int event) {
+        starts[key][event] = bytes.size();
+        return bytes.writeByte(key);
+    }
+
+    void endKey(int key, int event) {
+        lengths[key][event] = bytes.size() - starts[key][event];
+        hashes[key][event] = SipHash.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
     }
 
     private void useValues(int size) {

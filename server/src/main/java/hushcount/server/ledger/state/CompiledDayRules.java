@@ -22,7 +22,7 @@ public final class CompiledDayRules {
     private final int[] groupFields;
 
     private List<String> fields = List.of();
-    /** For each key, its fields in the batch as runs of neighbours, first and last; no keys if the batch lacks one. */
+    /** For each key, its fields in the batch as runs of neighbours, first and last; no keys if the batch lacks one. A rollup from the catalogue has none: {@link RollupKeys} makes its keys. */
     private int[][] runs = {};
 
     private boolean mainKeyIsAllValues;
@@ -48,7 +48,7 @@ public final class CompiledDayRules {
                     .filter(_ ->
                             fields.containsAll(rules.calibration().parameters().fields()))
                     .map(key -> runsOf(
-                            key.fields().stream().mapToInt(fields::indexOf).toArray()))
+                            key.fields().stream().filter(_ -> key.rule().fromCatalogue().isEmpty()).mapToInt(fields::indexOf).toArray()))
                     .toArray(int[][]::new);
             mainKeyIsAllValues = fields.equals(keys.getFirst().fields());
         }

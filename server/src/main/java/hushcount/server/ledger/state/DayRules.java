@@ -1,5 +1,7 @@
 package hushcount.server.ledger.state;
 
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Json;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * @param counterShards 0 for as many as the cluster was created with, as in stored format 1
  * @param reachesBack whether its lateness holds from its start, also if that takes the horizon back. The day before must have kept
  *     all its ids. False in stored formats 1 and 2.
+ * @param catalogue the file of the day's frozen catalogue; null if its keys need none
  */
 public record DayRules(
         int day,
@@ -25,7 +28,11 @@ public record DayRules(
         long latenessMillis,
         long earlinessMillis,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean reachesBack) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean reachesBack, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String catalogue) {
+    public DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis, int counterShards, boolean reachesBack) {
+        this(day, calibration, latenessMillis, earlinessMillis, counterShards, reachesBack, null);
+    }
+
     public DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis) {
         this(day, calibration, latenessMillis, earlinessMillis, 0, false);
     }
@@ -40,7 +47,7 @@ public record DayRules(
                 day.lateness().toMillis(),
                 day.earliness().toMillis(),
                 day.counterShards(),
-                idsAreKept);
+                idsAreKept, day.plan().catalogue());
     }
 
     /** Slots cannot hold a day of the first cap rule, whose rollups share the main key's points. */
@@ -52,7 +59,7 @@ public record DayRules(
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
         return planned.equals(
-                new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack));
+                new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack, catalogue));
     }
 
     public static void writeAll(Collection<DayRules> days, ByteWriter out) {

@@ -1,0 +1,103 @@
+package hushcount.server.control.plan;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.RollupRule;
+import hushcount.privacy.WatchList;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.state.ControllerState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Freezes the stored catalogue with the next plan, and fits that day's rollups to it. One for each term, on its thread. */
+public final class CataloguePlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(CataloguePlanner.class);
+
+    /**
+     * What a day's plan takes from the catalogue.
+     *
+     * @param catalogue empty if there is none to freeze
+     * @param hasReleases whether some release would be watched on that day
+     */
+    public record Frozen(int day, Catalogue catalogue, boolean hasReleases) {
+        public static Frozen of(int day, Catalogue catalogue) {
+            int earliest = Minutes.firstOf(day) - WatchList.MINUTES + 1;
+            return new Frozen(day, catalogue, catalogue.itemsReleasedAt(earliest, Minutes.lastOf(day)).findAny().isPresent());
+        }
+
+        /**
+         * The day's keys. A rollup that the catalogue cannot fill is left out, since it would publish noise around zero, and the
+         * main key gets its share.
+         */
+        public Parameters applyTo(Parameters settings, WatchList watch) {
+            boolean describesEvents = settings.keys().stream()
+                    .anyMatch(key -> key.rule().fromCatalogue().isEmpty() && key.fields().contains(catalogue.field()));
+            List<KeySpec> rollups = new ArrayList<>();
+            for (KeySpec rollup : settings.rollups()) {
+                List<String> needed = rollup.rule().fromCatalogue();
+                if (needed.isEmpty() || (describesEvents && catalogue.columns().containsAll(needed))) {
+                    rollups.add(withIds(rollup, Stream.concat(settings.keys().stream(), rollups.stream()).toList()));
+                } else {
+                    LOG.warn("{} has no rollup {}: no catalogue with the columns {} was at hand when its plan was frozen", Minutes.formatDay(day), rollup.fields(), needed);
+                }
+            }
+            Parameters fitted = settings.tryRollups(rollups).orElse(settings);
+            return describesEvents && hasReleases ? withWatchList(fitted, watch) : fitted;
+        }
+
+        private Parameters withWatchList(Parameters others, WatchList watch) {
+            Parameters watching = watch.addTo(others, catalogue.field());
+            if (watch.share() > 0 && watching.equals(others)) {
+                LOG.warn("The releases of {} are not watched, since the settings leave no room for the watch list", Minutes.formatDay(day));
+            }
+            return watching;
+        }
+
+        /** An id beside its name keeps two artists or albums of that name apart. */
+        private KeySpec withIds(KeySpec rollup, List<KeySpec> taken) {
+            RollupRule rule = rollup.rule();
+            List<String> ids = catalogue.columns().stream()
+                    .filter(column -> !rollup.fields().contains(column) && rule.fromCatalogue().contains(Catalogue.NAME_COLUMNS.getOrDefault(column, "")))
+                    .toList();
+            List<String> fields = Stream.concat(rollup.fields().stream(), ids.stream()).toList();
+            if (fields.size() > KeySpec.MAX_FIELDS || taken.stream().anyMatch(key -> Set.copyOf(key.fields()).equals(Set.copyOf(fields)))) {
+                return rollup;
+            }
+            List<String> columns = Stream.concat(rule.fromCatalogue().stream(), ids.stream()).toList();
+            return new KeySpec(fields, rollup.share(), rollup.caps(), new RollupRule(columns, rule.where(), rule.publishing()));
+        }
+    }
+
+    private final LocalFiles files;
+    private final PlanPatience patience;
+
+    public CataloguePlanner(Environment env, LocalFiles files) {
+        this.files = files;
+        patience = new PlanPatience(env);
+    }
+
+    /** For the first day that has no plan; empty while it is worth waiting for this node's copy. */
+    public Optional<Frozen> next(ControllerState state, long nowMillis) {
+        int day = Calendar.firstUnfrozenDay(state);
+        var _ = patience.await(state, day - 1);
+        return read(state, day).or(() -> patience.timesSpent(state, nowMillis) == 0 ? Optional.empty() : Optional.of(new Frozen(day, Catalogue.EMPTY, false)));
+    }
+
+    private Optional<Frozen> read(ControllerState state, int day) {
+        try {
+            return Catalogue.of(state.view(), files).map(catalogue -> Frozen.of(day, catalogue));
+        } catch (CheckedFile.UnreadableException beingReplaced) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package hushcount.server.ledger.state;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.RollupRule;
+import hushcount.privacy.WatchList;
+import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.catalogue.Credits;
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out which keys a block's events have in the rollups with a filter or with the catalogue's fields. An event may have none
+ * in such a rollup, or several, as a duet has for its artists. So it is offered to the rollups in <i>turns</i>: each rollup's first key
+ * in turn 0, each one's second in turn 1, and so on. There is one for each day and judging thread.
+ */
+public final class RollupKeys {
+    /** One field of a rollup's key. It is the event's value at that place, or the catalogue's. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Field(boolean fromCatalogue, int place, byte[] @Nullable [] allowed) {
+        boolean allows(byte[] bytes, int from) {
+            if (allowed == null) {
+                return true;
+            }
+            int to = KeyCodec.fieldOffset(bytes, from - 1, 1);
+            for (byte[] value : allowed) {
+                if (Arrays.equals(value, 1, value.length, bytes, from, to)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Rollup(int keyIndex, boolean fromCatalogue, boolean isWatchList, Field[] fields) {}
+
+    private final DayRules rules;
+    private final BlockKeys keys;
+    private final FrozenCatalogues catalogues;
+    private final boolean areAllPlain;
+    private final Credits.@Nullable OfItem[] creditsOfEvent;
+
+    private @Nullable Credits credits;
+    private List<String> batchFields = List.of();
+    private Rollup[] rollups = {};
+    private int itemPlace;
+
+    public RollupKeys(DayRules rules, BlockKeys keys, FrozenCatalogues catalogues, int mostEvents) {
+        this.rules = rules;
+        this.keys = keys;
+        this.catalogues = catalogues;
+        areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
+        creditsOfEvent = new Credits.OfItem[mostEvents];
+    }
+
+    public void turnTo(List<String> fields) {
+        String file = rules.catalogue();
+        credits = file == null ? null : catalogues.credits(file, specs()).orElse(null);
+        itemPlace = credits == null ? -1 : fields.indexOf(credits.field());
+        if (!areAllPlain && !fields.equals(batchFields)) {
+            batchFields = fields;
+            rollups = IntStream.range(0, specs().size())
+                    .filter(keyIndex -> !specs().get(keyIndex).rule().equals(RollupRule.PLAIN))
+                    .mapToObj(this::compile)
+                    .toArray(Rollup[]::new);
+        }
+    }
+
+    private List<KeySpec> specs() {
+        return rules.calibration().parameters().keys();
+    }
+
+    private Rollup compile(int keyIndex) {
+        RollupRule rule = specs().get(keyIndex).rule();
+        Field[] fields = specs().get(keyIndex).fields().stream()
+                .map(name -> {
+                    boolean fromCatalogue = rule.fromCatalogue().contains(name);
+                    List<String> allowed = rule.where().get(name);
+                    return new Field(
+                            fromCatalogue,
+                            (fromCatalogue ? rule.fromCatalogue() : batchFields).indexOf(name),
+                            allowed == null ? null : allowed.stream().map(value -> KeyCodec.encode(0, List.of(value))).toArray(byte[][]::new));
+                })
+                .toArray(Field[]::new);
+        return new Rollup(keyIndex, !rule.fromCatalogue().isEmpty(), rule.publishing() == Publishing.WATCHED, fields);
+    }
+
+    /** Looks some of the block's events up in the catalogue, and makes their keys of turn 0. */
+    public void make(int from, int to) {
+        for (int event = from; event < to && rules.catalogue() != null; event++) {
+            creditsOfEvent[event] = lookUp(event);
+            makeTurn(event, 0);
+        }
+    }
+
+    private Credits.@Nullable OfItem lookUp(int event) {
+        try {
+            return credits == null ? null : credits.of(keys.array(), keys.valueOffset(event, itemPlace), keys.valueOffset(event, itemPlace + 1));
+        } catch (CheckedFile.UnreadableException beingReplaced) {
+            return null;
+        }
+    }
+
+    /** Whether the event must wait until this node has a sound copy of the catalogue. */
+    public boolean lacksCatalogueFor(int event) {
+        return rules.catalogue() != null && creditsOfEvent[event] == null;
+    }
+
+    /** At least 1. */
+    public int turns(int event) {
+        int turns = 1;
+        for (Rollup rollup : rollups) {
+            turns = Math.max(turns, keysIn(rollup, event));
+        }
+        return turns;
+    }
+
+    /** Puts the event's keys of a turn in the place of its earlier ones. */
+    public void makeTurn(int event, int turn) {
+        for (Rollup rollup : rollups) {
+            if (rollup.fromCatalogue && turn < keysIn(rollup, event)) {
+                ByteWriter key = keys.beginKey(rollup.keyIndex, event);
+                for (Field field : rollup.fields) {
+                    byte[] bytes = bytesOf(field, rollup, event, turn);
+                    int from = offsetOf(field, bytes, event);
+                    key.writeRaw(bytes, from, KeyCodec.fieldOffset(bytes, from - 1, 1) - from);
+                }
+                keys.endKey(rollup.keyIndex, event);
+            }
+        }
+    }
+
+    /**
+     * A bit for each key index to which the event is offered in a turn. Minutes count from the epoch.
+     *
+     * @param ownMinute that of the event's time. A play from before a release is no first play, however late it comes.
+     * @param minute the one that it would count in
+     */
+    public int offered(int event, int turn, int ownMinute, int minute) {
+        int offered = turn == 0 ? -1 : 0;
+        for (Rollup rollup : rollups) {
+            boolean takes = turn < keysIn(rollup, event)
+                    && passesFilter(rollup, event, turn)
+                    && (!rollup.isWatchList || isWatched(event, turn, ownMinute, minute));
+            offered = takes ? offered | (1 << rollup.keyIndex) : offered & ~(1 << rollup.keyIndex);
+        }
+        return offered;
+    }
+
+    private boolean isWatched(int event, int turn, int ownMinute, int minute) {
+        long release = Objects.requireNonNull(creditsOfEvent[event]).releaseMinutes()[turn];
+        return ownMinute >= release && minute < release + WatchList.MINUTES;
+    }
+
+    private boolean passesFilter(Rollup rollup, int event, int turn) {
+        for (Field field : rollup.fields) {
+            if (field.allowed != null) {
+                byte[] bytes = bytesOf(field, rollup, event, turn);
+                if (!field.allows(bytes, offsetOf(field, bytes, event))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private int keysIn(Rollup rollup, int event) {
+        Credits.OfItem ofItem = creditsOfEvent[event];
+        return !rollup.fromCatalogue ? 1 : ofItem == null ? 0 : ofItem.parts()[rollup.keyIndex].length;
+    }
+
+    private byte[] bytesOf(Field field, Rollup rollup, int event, int turn) {
+        return field.fromCatalogue ? Objects.requireNonNull(creditsOfEvent[event]).parts()[rollup.keyIndex][turn] : keys.array();
+    }
+
+    private int offsetOf(Field field, byte[] bytes, int event) {
+        return field.fromCatalogue ? KeyCodec.fieldOffset(bytes, 0, field.place) : keys.valueOffset(event, field.place);
+    }
+}
