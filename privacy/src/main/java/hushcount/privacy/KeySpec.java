@@ -47,7 +47,7 @@ public record KeySpec(List<String> fields, double share, RollupCaps caps, Rollup
 
     /** The minutes from one of its releases to the next. */
     public int minutesPerRelease() {
-        return standsAlone() ? Timetable.of(rule.publishing()).step() : 1;
+        return rule.publishing().minutesPerRelease();
     }
 
     /** Whether it has a value in this minute, which may count from the epoch or from midnight. */

@@ -166,6 +166,11 @@ public record Parameters(
                 .distinct().toList();
     }
 
+    /** A rollup that stands alone has no tallies to make estimates from. */
+    public boolean hasEstimates(int keyIndex) {
+        return estimation.enabled() && !keys.get(keyIndex).standsAlone();
+    }
+
     /** The index of the key that has exactly these fields, or -1. */
     public int indexOfKey(Set<String> fields) {
         for (int index = 0; index < keys.size(); index++) {

@@ -8,5 +8,9 @@ public enum Publishing {
     /** In the last minute of the UTC day. */
     DAILY,
     /** Every minute of a new release's first hours, for the {@link WatchList}. */
-    WATCHED
+    WATCHED;
+
+    public int minutesPerRelease() {
+        return this == MINUTELY ? 1 : Timetable.of(this).step();
+    }
 }

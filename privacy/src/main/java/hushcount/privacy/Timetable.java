@@ -56,4 +56,9 @@ public record Timetable(int first, int step, int leaves, List<Double> shares) {
         int otherLeaf = leafOf(other);
         return leaf < 0 || otherLeaf < 0 ? 0 : Tree.covariance(shares, leaf, otherLeaf);
     }
+
+    /** The same for the change from one minute to another. The minute -1 is the day's start. */
+    public double stddevOfChange(int from, int to) {
+        return Math.sqrt(covariance(from, from) + covariance(to, to) - 2 * covariance(from, to));
+    }
 }

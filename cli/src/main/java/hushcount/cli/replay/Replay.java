@@ -65,7 +65,7 @@ final class Replay {
             for (Integer first = choice.firstAfter(Integer.MIN_VALUE);
                     first != null;
                     first = choice.firstAfter(stretches.getLast().run().last())) {
-                try (ReplayCluster cluster = new ReplayCluster(settings, first, spool.events())) {
+                try (ReplayCluster cluster = new ReplayCluster(settings, first, spool.events(), catalogue != null)) {
                     if (catalogue != null) {
                         CatalogueUpload.send(cluster.local().api(Role.OPERATOR), catalogue, Map.of());
                     }
@@ -126,14 +126,16 @@ final class Replay {
 
     private void write(ReplayCluster cluster, Days days, int turn) throws IOException {
         Api api = cluster.api();
-        List<KeySpec> keys = settings.privacy().keys();
         cluster.follow(days.firstMinute(), days.lastMinute(), release -> {
             int ends = Minutes.of(release.toEpochMilli()) + 1;
             if (ends % output.every() == 0 && ends / output.every() % WRITERS == turn) {
-                for (int key = 0; key < keys.size(); key++) {
+                List<ReplayCluster.Key> keys = cluster.keysOf(Minutes.day(ends - 1));
+ for (int key = 0; key < keys.size(); key++) {
                     List<String> fields = keys.get(key).fields();
                     Path folder = key == 0 ? output.folder() : output.folder().resolve(rollupFolder(fields));
-                    Download.ofKey(api, fields, output.format()).saveIn(folder, release);
+                    if (ends % keys.get(key).minutesPerRelease() == 0) {
+Download.ofKey(api, fields, output.format()).saveIn(folder, release);
+}
                 }
                 releasesWritten.incrementAndGet();
             }

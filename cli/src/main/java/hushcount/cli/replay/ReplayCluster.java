@@ -1,5 +1,10 @@
 package hushcount.cli.replay;
 
+import hushcount.privacy.Publishing;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import java.util.Locale;
+import java.util.Map;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
@@ -26,26 +31,27 @@ final class ReplayCluster implements AutoCloseable {
     /** The clock stands at the start of the events' minute. */
     private static final Duration EARLINESS = Duration.ofMinutes(1);
 
-    private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
+    private static final int MINUTES_BEFORE_FREEZE = 62;
+ private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
 
     /** Noise alone can list a known key. It takes one of them to so many standard deviations on one day in 10¹⁶. */
     private static final double BEYOND_NOISE = 10;
 
     private final LocalCluster cluster;
-    private final List<KeySpec> keys;
     private final CompletableFuture<Void> failure;
-    private int clock;
+    private final Map<Integer, List<Key>> keysByDay = new ConcurrentHashMap<>();
+ private int clock;
 
     interface Task {
         void run() throws IOException;
     }
 
-    ReplayCluster(Settings settings, int firstDay, long events) throws IOException {
-        keys = settings.privacy().keys();
-        clock = Minutes.firstOf(firstDay);
+    /** @param awaitsCatalogue whether to start just before the first day's plan is frozen, so that a catalogue can be stored for it */
+    ReplayCluster(Settings settings, int firstDay, long events, boolean awaitsCatalogue) throws IOException {
+        clock = Minutes.firstOf(firstDay) - (awaitsCatalogue ? MINUTES_BEFORE_FREEZE : 0);
         LocalCluster.Builder builder = LocalCluster.temporary()
                 .nodes(1)
-                .settings(new Settings(settings.privacy(), settings.lateness(), EARLINESS, 0))
+                .settings(new Settings(settings.privacy(), settings.lateness(), EARLINESS, 0, null, settings.watch()))
                 .testClock(start(clock));
         cluster = (events < EVENTS_WORTH_OPTIMIZING ? builder.javaOptions(LocalCluster.QUICK_START) : builder).start();
         LocalNode node = cluster.nodes().getFirst();
@@ -115,11 +121,24 @@ final class ReplayCluster implements AutoCloseable {
     boolean listsAKey(int day) {
         Instant release = start(Minutes.lastOf(day));
         boolean knownKeys = privacyOf(day).required("known_keys").asBoolean();
-        return keys.stream()
-                .flatMap(key -> Download.ofKey(api(), key.fields(), RowFormat.JSON).largestRow(release).stream())
+        return keysOf(day).stream().flatMap(key -> Download.ofKey(api(), key.fields(), RowFormat.JSON).largestRow(release).stream())
                 .anyMatch(row -> !knownKeys
-                        || row.required("count").asLong()
-                                >= BEYOND_NOISE * row.required("stddev").asDouble());
+                        || row.required("count").asLong() >= BEYOND_NOISE * row.required("stddev").asDouble());
+    }
+
+    /** A day's main key or one of its rollups. */
+    record Key(List<String> fields, int minutesPerRelease) {}
+
+    /** The main key first. With a catalogue, they may differ from the settings' and from day to day. */
+    List<Key> keysOf(int day) {
+        return keysByDay.computeIfAbsent(day, _ -> {
+            JsonNode privacy = privacyOf(day);
+            return Stream.concat(Stream.of(privacy), privacy.required("rollups").valueStream())
+                    .map(key -> new Key(
+                            key.required("key").valueStream().map(JsonNode::asString).toList(),
+                            Publishing.valueOf(key.path("publish").asString("minutely").toUpperCase(Locale.ROOT)).minutesPerRelease()))
+                    .toList();
+        });
     }
 
     /** The day's budget, caps and noise. */

@@ -98,11 +98,14 @@ final class ReadEndpoints {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.NDJSON);
         boolean withMinute = query.flag("with_minute");
-        Release release = release(exchange, LocalTimes.UTC.release(exchange.segment()));
-        Period period = LocalTimes.UTC.since(query.option("since"), release);
+        Integer minute = LocalTimes.UTC.release(exchange.segment());
+        String since = query.option("since");
+        Selection selection = query.selection();
+        Release release = release(exchange, minute, selection.fields(), since);
+        Period period = LocalTimes.UTC.since(since, release);
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
-        send(exchange, listings(exchange, release).all(release, period, query.selection(), withMinute), format);
+        send(exchange, listings(exchange, release).all(release, period, selection, withMinute), format);
     }
 
     private void lookUpOne(Exchange exchange) throws IOException {
@@ -114,12 +117,12 @@ final class ReadEndpoints {
         Catalogue catalogue = access.catalogue(exchange.token());
         Function<Release, Table> lookUp = release -> lookUps(exchange, release.minute())
                 .one(named(exchange, release), times.since(since, release), query.fields());
-        // A sum may be too large to read on a guess at the latest release.
+        Function<Release, Table> atNewest = latest -> lookUp.apply(newestOf(query.fields().keySet(), latest, since));
+ // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
                 : Collections.disjoint(query.fields().keySet(), catalogue.columns())
-                        ? releases.ofLatest(lookUp)
-                        : lookUp.apply(releases.latest());
+                        ? releases.ofLatest(atNewest) : atNewest.apply(releases.latest());
         exchange.reply().header(Counted.HEADER, row.counted().word());
         // In JSON the one row stands by itself, which is one line of NDJSON.
         row.writeTo(
@@ -130,7 +133,7 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "zone"));
         LocalTimes times = LocalTimes.in(body.options().get("zone"));
-        Release release = release(exchange, times.release(body.options().get("minute")));
+        Release release = release(exchange, times.release(body.options().get("minute")), body.namesOfFirstKey(), body.options().get("since"));
         Period period = times.since(body.options().get("since"), release);
         send(exchange, lookUps(exchange, body, release.minute()).many(release, period, body), format);
     }
@@ -139,7 +142,7 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "against", "zone"));
         LocalTimes times = LocalTimes.in(body.options().get("zone"));
-        Release release = release(exchange, times.release(body.options().get("minute")));
+        Release release = release(exchange, times.release(body.options().get("minute")), body.namesOfFirstKey(), body.options().get("since"));
         Period period = times.since(body.options().get("since"), release);
         if (period == null) {
             throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
@@ -225,17 +228,18 @@ final class ReadEndpoints {
         RowFormat format = query.format(RowFormat.JSON);
         int n = query.integer("n", USUAL_TOP_ROWS);
         LocalTimes times = LocalTimes.in(query.option("zone"));
-        Release release = release(exchange, times.release(query.option("minute")));
+        Integer minute = times.release(query.option("minute"));
         List<String> groupBy = query.names("group_by");
-        if (groupBy != null) {
-            makeRoomForPages(exchange);
-            send(exchange, listings(exchange, release).topGroups(release, null, query.selection(), groupBy, n), format);
+        Selection selection = query.selection();
+        Release release = release(exchange, minute, selection.fields(), null);
+        if (groupBy != null) { makeRoomForPages(exchange);
+            send(exchange, listings(exchange, release).topGroups(release, null, selection, groupBy, n), format);
             return;
         }
         if (n > BULK_TOP_ROWS) {
             exchange.reply().takeTurn();
         }
-        send(exchange, listings(exchange, release).top(release, query.selection(), n), format);
+        send(exchange, listings(exchange, release).top(release, selection, n), format);
     }
 
     private void risers(Exchange exchange) throws IOException, InterruptedException {
@@ -247,21 +251,23 @@ final class ReadEndpoints {
             throw new Refusal(400, "Risers need since: an earlier minute, or a length of time such as 1h.");
         }
         LocalTimes times = LocalTimes.in(query.option("zone"));
-        Release release = release(exchange, times.release(query.option("minute")));
-        Period period = Objects.requireNonNull(times.since(given, release));
+        Integer minute = times.release(query.option("minute"));
         List<String> groupBy = query.names("group_by");
+        Selection selection = query.selection();
+        Release release = release(exchange, minute, selection.fields(), given);
+        Period period = Objects.requireNonNull(times.since(given, release));
         if (groupBy != null || period.spansDays()) {
             makeRoomForPages(exchange);
         }
         if (groupBy != null) {
             send(
                     exchange,
-                    listings(exchange, release).topGroups(release, period, query.selection(), groupBy, n),
+                    listings(exchange, release).topGroups(release, period, selection, groupBy, n),
                     format);
             return;
         }
         exchange.reply().takeTurn();
-        send(exchange, listings(exchange, release).risers(release, period, query.selection(), n), format);
+        send(exchange, listings(exchange, release).risers(release, period, selection, n), format);
     }
 
     private LookUps lookUps(Exchange exchange, int minute) {
@@ -304,9 +310,13 @@ final class ReadEndpoints {
         exchange.reply().json(ceiling == null ? spent : spent.putPOJO("ceiling", ceiling));
     }
 
-    /** @param minute null for the latest */
-    private Release release(Exchange exchange, @Nullable Integer minute) {
-        return named(exchange, minute == null ? releases.latest() : releases.at(minute));
+    /** @param minute null for the latest release of the key with these fields */
+    private Release release(Exchange exchange, @Nullable Integer minute, Set<String> fields, @Nullable String since) {
+        return named(exchange, minute == null ? newestOf(fields, releases.latest(), since) : releases.at(minute));
+    }
+
+    private static Release newestOf(Set<String> fields, Release latest, @Nullable String since) {
+        return latest.newestOf(fields, since == null ? 0 : Objects.requireNonNullElse(Query.length(since), 0));
     }
 
     private static Release named(Exchange exchange, Release release) {

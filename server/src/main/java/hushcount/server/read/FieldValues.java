@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import java.util.stream.Stream;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
@@ -33,9 +34,12 @@ public final class FieldValues {
         SortedSet<String> values = new TreeSet<>();
         for (Release day : days) {
             for (KeySpec key : day.parameters().keys()) {
-                if (key.fields().contains(field)) {
+                if (key.rule().where().containsKey(field)) {
+                    values.addAll(key.rule().where().get(field));
+                } else if (key.fields().contains(field) && key.isPublishedAt(day.minute())) {
+                    List<String> groupBy = Stream.concat(Stream.of(field), key.rule().fromCatalogue().stream()).toList();
                     Selection all = new Selection(Set.copyOf(key.fields()), Map.of(), "");
-                    listings.topGroups(day, null, all, List.of(field), Integer.MAX_VALUE)
+                    listings.topGroups(day, null, all, groupBy, Integer.MAX_VALUE)
                             .rows()
                             .forEach(group -> values.add(String.valueOf(group[0])));
                 }

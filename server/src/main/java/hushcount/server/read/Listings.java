@@ -180,6 +180,12 @@ public final class Listings {
                     "The period reaches back before the rollup %s began, so group_by must name %s."
                             .formatted(fields, String.join(" and ", bridge.columnsOf(filter.keyIndex()))));
         }
+        List<String> shared = release.keys().specs().get(filter.keyIndex()).rule().fromCatalogue().stream()
+                .filter(column -> !Catalogue.NAME_COLUMNS.containsKey(column))
+                .toList();
+        if (!groupBy.containsAll(shared)) {
+            throw new Refusal(400, "A track can count in several rows of the rollup %s, so group_by must name %s.".formatted(fields, String.join(" and ", shared)));
+        }
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
@@ -326,7 +332,8 @@ public final class Listings {
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
-        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
+        stop.release().keys().requirePublished(filter.keyIndex(), stop.spans().getLast().minutes());
+ return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
     }
 
     private static Map<String, String> summary(Release release) {

@@ -1,5 +1,7 @@
 package hushcount.server.read;
 
+import hushcount.server.read.keys.KeyCompletion;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
@@ -39,10 +41,12 @@ public final class LookUps {
     private final CounterReader counters;
     private final Catalogue catalogue;
     private final Details details;
+ private final LocalFiles files;
     private final Room room;
 
-    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
-        this.room = room;
+    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, LocalFiles files, Room room) {
+ this.files = files;
+ this.room = room;
         this.catalogue = catalogue;
         details = new Details(catalogue);
         this.env = env;
@@ -52,7 +56,7 @@ public final class LookUps {
     /** With a period, the row has the change over it too. A key that names the catalogue's columns gives its items' sum. */
     public Table one(Release release, @Nullable Period period, Map<String, String> key) {
         List<Stop> stop = List.of(new Stop(release, period));
-        return Naming.ofTotals(stop, catalogue).asksForSum(key, catalogue)
+        return asksForSum(stop, key)
                 ? many(release, period, KeyListBody.ofSum(key))
                 : rowsOfKey(stop, key);
     }
@@ -60,7 +64,7 @@ public final class LookUps {
     /** A row for each key or, if the body names groups, for each group in the order of its first key. */
     public Table many(Release release, @Nullable Period period, KeyListBody body) {
         Stop stop = new Stop(release, period);
-        KeyList keys = body.keysOf(release, Naming.ofTotals(List.of(stop), catalogue), catalogue, room);
+        KeyList keys = body.keysOf(release, completionAt(List.of(stop)), room);
         RowReadings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
         Sum sum = readings.sumOfAll(layout.figures(), 0).hiddenIf(keys.overlaps());
@@ -79,7 +83,7 @@ public final class LookUps {
     }
 
     public Table series(Timeline timeline, Map<String, String> key) {
-        return Naming.ofTotals(timeline.stops(), catalogue).asksForSum(key, catalogue)
+        return asksForSum(timeline.stops(), key)
                 ? series(timeline, KeyListBody.ofSum(key))
                 : rowsOfKey(timeline.stops(), key);
     }
@@ -130,7 +134,7 @@ public final class LookUps {
     }
 
     private Stretch stretch(Timeline timeline, List<Stop> stops, KeyListBody body) {
-        KeyList keys = body.keysOf(stops.getFirst().release(), Naming.ofTotals(stops, catalogue), catalogue, room);
+        KeyList keys = body.keysOf(stops.getFirst().release(), completionAt(stops), room);
         timeline.requireRoomFor(keys.encoded().size());
         return new Stretch(stops, keys.groups(), read(stops, keys.encoded()));
     }
@@ -153,7 +157,7 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, room);
+        KeyList keys = body.keysOf(period.end(), new KeyCompletion(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files), room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
                 new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
@@ -172,7 +176,18 @@ public final class LookUps {
         return lookUp;
     }
 
-    private Table rowsOfKey(List<Stop> stops, Map<String, String> key) {
+    private KeyCompletion completionAt(List<Stop> stops) {
+        return new KeyCompletion(stops.getLast().release(), Naming.ofTotals(stops, catalogue), catalogue, files);
+    }
+
+    private boolean asksForSum(List<Stop> stops, Map<String, String> key) {
+        KeyCompletion completion = completionAt(stops);
+        return completion.naming().asksForSum(completion.withIds(key, List.of()), catalogue);
+    }
+
+    private Table rowsOfKey(List<Stop> stops, Map<String, String> given) {
+        KeyCompletion completion = completionAt(stops);
+        Map<String, String> key = completion.withTime(completion.withIds(given, List.of())).orElseThrow(completion::notWatched);
         RowReadings readings =
                 read(stops, List.of(stops.getFirst().release().keys().encode(key)));
         return withDetails(readings.layout().table(Map.of(), readings.all()));

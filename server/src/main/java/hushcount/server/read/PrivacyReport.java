@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.privacy.RollupRule;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -140,6 +141,12 @@ public final class PrivacyReport {
         report.put("key", key.fields());
         report.put("share", key.share());
         report.put("caps", describe(calibration.parameters().capsOf(keyIndex)));
+        if (!key.rule().equals(RollupRule.PLAIN)) {
+            report.put("from_catalogue", key.rule().fromCatalogue());
+            // A filter's values may name a label or an unreleased album, which a token's scope would hide.
+            report.put("filtered_by", key.rule().where().keySet());
+            report.put("publish", key.rule().publishing().name().toLowerCase(Locale.ROOT));
+        }
         report.put("floor", calibration.floor(keyIndex));
         report.put("min_stddev", stddev.getMin());
         report.put("max_stddev", stddev.getMax());

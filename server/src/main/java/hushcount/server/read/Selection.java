@@ -1,5 +1,8 @@
 package hushcount.server.read;
 
+import hushcount.server.read.release.Release;
+import hushcount.server.read.keys.KeyCompletion;
+import hushcount.privacy.WatchList;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
@@ -27,10 +30,15 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
         view.schedule().day(Minutes.day(minute)).ifPresent(day -> in(new DayKeys(day), catalogue));
     }
 
+    /** The fields of the key or rollup that it names; none if it leaves that to the filters. */
+    public Set<String> fields() {
+        return key == null ? Set.of() : key;
+    }
+
     KeyFilter in(DayKeys day, Catalogue catalogue) {
         List<KeySpec> keys = day.specs();
         int keyIndex = key != null
-                ? day.keyIndex(key)
+                ? keys.indexOf(day.namedBy(key).orElseThrow(() -> day.noKeyWith(key)))
                 : IntStream.range(0, keys.size())
                         .filter(index -> filters.keySet().stream()
                                 .allMatch(name -> keys.get(index).fields().contains(name)
@@ -39,7 +47,8 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
                         .findFirst()
                         .orElseThrow(() -> day.noKeyWith(filters.keySet()));
         List<String> fields = keys.get(keyIndex).fields();
-        Map<Integer, String> byPosition = new HashMap<>();
+        day.requireWithinFilter(keyIndex, filters);
+ Map<Integer, String> byPosition = new HashMap<>();
         Map<String, String> wanted = new HashMap<>();
         filters.forEach((name, value) -> {
             if (!fields.contains(name) && !catalogue.describes(name, fields)) {
@@ -48,7 +57,9 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
             if (value.isEmpty() && fields.contains(name)) {
                 throw new Refusal(400, "without takes the catalogue's columns, and \"" + name + "\" is a key field.");
             }
-            if (fields.contains(name)) {
+            if (name.equals(WatchList.FIELD) && keys.get(keyIndex).standsAlone()) {
+                KeyCompletion.timeIn(value).ifPresent(time -> byPosition.put(fields.indexOf(name), time));
+            } else if (fields.contains(name)) {
                 byPosition.put(fields.indexOf(name), value);
             } else {
                 wanted.put(name, value);

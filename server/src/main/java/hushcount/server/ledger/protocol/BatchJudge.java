@@ -2,6 +2,7 @@ package hushcount.server.ledger.protocol;
 
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
+import hushcount.server.ledger.state.RollupKeys;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives a batch's events their verdicts, one by one, and writes their effects and rows into the epoch's draft. */
 final class BatchJudge {
     /** A day that events can count in. */
-    private record Book(DayRules rules, CompiledDayRules keys, FieldHasher fields, SlotJudge judge, int effectSize) {}
+    private record Book(DayRules rules, CompiledDayRules keys, RollupKeys rollups, FieldHasher fields, SlotJudge judge, int effectSize) {}
 
     /** A day whose ids are remembered, and the slot that each event of the block has in it. */
     private static final class Kept {
@@ -126,16 +127,20 @@ final class BatchJudge {
                 int effectSize = EffectLayout.of(rules.calibration()).size();
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
-                        rules, new CompiledDayRules(rules), fields, new SlotJudge(rules.calibration()), effectSize));
+                        rules, new CompiledDayRules(rules), new RollupKeys(rules, keys, host.catalogues(), CAPACITY), fields, new SlotJudge(rules.calibration()), effectSize));
             }
         }
-        books.forEach(book -> book.keys.turnTo(batch));
+        for (Book book : books) {
+ book.keys.turnTo(batch);
+ book.rollups.turnTo(batch.fields());
+}
     }
 
     private void prepareBlock(Book today) {
         boolean hasKeys = today.keys.hasAllFields();
         if (hasKeys) {
             keys.make(today.keys);
+ today.rollups.make(0, events.size());
             keys.hashFields(today.keys, today.fields, 0, events.size(), keyHashes);
         }
         for (Kept day : kept) {
@@ -158,13 +163,15 @@ final class BatchJudge {
         int minute = now.minuteFor(millis);
         Slot slot = null;
         boolean wasTallied = false;
+ boolean isResend = false;
         for (Kept day : kept) {
             int mark = markIn(day, event, numberInPass, pass, draft);
             if (IdIndex.isCounted(mark)) {
                 minutes[event] = Minutes.firstOf(day.slots.day) + Effects.minuteOf(mark);
                 return Verdict.DUPLICATE;
             }
-            if (day.slots.day == Minutes.day(minute)) {
+            isResend |= mark != Effects.NO_MARK;
+ if (day.slots.day == Minutes.day(minute)) {
                 slot = day.slotOfEvent[event];
                 wasTallied = mark != Effects.NO_MARK;
             }
@@ -182,9 +189,10 @@ final class BatchJudge {
         }
         if (book.rules.day() != today.rules.day()) {
             keys.makeAnew(book.keys, event);
+ book.rollups.make(event, event + 1);
             keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
         }
-        return charge(event, slot, book, minute, wasTallied, draft);
+        return book.rollups.lacksCatalogueFor(event) ? Verdict.RETRY : charge(event, slot, book, minute, wasTallied, isResend, draft);
     }
 
     private int markIn(Kept day, int event, int numberInPass, Pass pass, Draft draft) {
@@ -198,24 +206,34 @@ final class BatchJudge {
                 pass.markOf(day.slots.day, numberInPass, hash, tag, id), draft.markOf(day.slots.day, hash, tag, id));
     }
 
-    private Verdict charge(int event, Slot slot, Book book, int minute, boolean wasTallied, Draft draft) {
+    private Verdict charge(int event, Slot slot, Book book, int minute, boolean wasTallied, boolean isResend, Draft draft) {
         Draft.Day into = draft.partFor(minute, book.effectSize);
         int minuteOfDay = Minutes.ofDay(minute);
         part = into;
         rows.turnTo(event);
+ int ownMinute = Minutes.of(events.timesMillis[event]);
+ book.judge.offerTo(book.rollups.offered(event, 0, ownMinute, minute), isResend);
         Verdict verdict = book.judge.judge(
                 slot,
                 events,
                 event,
                 keyHashes,
                 minuteOfDay,
-                Minutes.of(events.timesMillis[event]) - (minute - minuteOfDay),
+                ownMinute - (minute - minuteOfDay),
                 keys.isPreferred(event, book.keys),
                 wasTallied,
                 draft.hasRoomFor(minute),
                 rows,
                 into.effects);
-        rows.addAlone(book.keys, minute, event, verdict == Verdict.COUNTED ? book.judge.countedKeys() : 0);
+        rows.addAlone(book.keys, minute, event, book.judge.countedKeys());
+        int turns = verdict == Verdict.RETRY ? 1 : book.rollups.turns(event);
+        for (int turn = 1; turn < turns; turn++) {
+            book.rollups.makeTurn(event, turn);
+            keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
+            book.judge.offerTo(book.rollups.offered(event, turn, ownMinute, minute), isResend);
+            book.judge.judgeFurtherKeys(slot, events, event, keyHashes, minuteOfDay, verdict == Verdict.COUNTED, into.effects);
+            rows.addAlone(book.keys, minute, event, book.judge.countedKeys());
+        }
         return verdict;
     }
 

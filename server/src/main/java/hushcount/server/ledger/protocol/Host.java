@@ -1,10 +1,12 @@
 package hushcount.server.ledger.protocol;
 
+import java.util.Optional;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.wire.EventColumns;
 import java.io.IOException;
 
 /** What {@link Judging} needs of its node. It calls these on the judging thread, and none may call back at once.
- * Only {@link #findOlderIds} may wait for a disk, and only in the first hour after an upgrade's midnight. */
+ * Only {@link #findOlderIds} may wait for a disk, in the first hour after an upgrade's midnight, and a catalogue's page that is not cached. */
 public interface Host {
     /** Work that waits for a disk. */
     interface Task {
@@ -39,6 +41,11 @@ public interface Host {
 
     /** Sets the minute in which a ledger of an older format counted each event's id, or else a negative number. */
     void findOlderIds(EventColumns events, int[] countedMinutes);
+
+    /** By default none, so that the events of a day which needs one wait. */
+    default FrozenCatalogues catalogues() {
+        return new FrozenCatalogues(_ -> Optional.empty());
+    }
 
     /** Secret from producers. */
     long randomLong();

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.privacy.Timetable;
+import hushcount.privacy.Publishing;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
@@ -56,13 +58,29 @@ final class RowChecker {
             }
             int count = readBlock(in);
             hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
-            if (!isErased) {
+            requireWatched(part, calibration, Minutes.ofDay(minute), count);
+ if (!isErased) {
                 matchBlock(part, layout, fields, Minutes.ofDay(minute), count);
             }
             outflow.addAll(minute, hashes, rows.bytes(), starts, lengths, IN_ORDER, count);
         }
         if (!isErased && turnToOwedKey(part.effects(), layout)) {
             throw new MismatchException("an event was charged, but has no row");
+        }
+    }
+
+    /** After its last minute a watched key's noise stays as it is, so one more event would show exactly. */
+    private void requireWatched(JudgedEntry.DayPart part, Calibration calibration, int minuteOfDay, int count) {
+        int last = calibration.parameters().keys().size() - 1;
+        if (calibration.publishing(last) != Publishing.WATCHED) {
+            return;
+        }
+        byte[] rows = part.rows().bytes();
+        for (int row = 0; row < count; row++) {
+            Timetable own = KeyCodec.keyIndex(rows, starts[row]) == last ? calibration.timetable(part.day(), rows, starts[row], lengths[row]) : null;
+            if (own != null && !own.covers(minuteOfDay)) {
+                throw new MismatchException("a row of the watch list lies outside its release's minutes");
+            }
         }
     }
 

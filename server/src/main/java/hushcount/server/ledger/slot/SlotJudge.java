@@ -49,6 +49,16 @@ public final class SlotJudge {
         priceSteps[keyIndex] = step;
     }
 
+    /**
+     * Sets the rollups that have a key for the next events, with a bit for each. It starts with all.
+     *
+     * @param isResend whether the id has had an effect, on any day. A rollup that stands alone may then have counted the event,
+     *     though it was refused, and is not offered it again.
+     */
+    public void offerTo(int rollups, boolean isResend) {
+        admission.offered = isResend ? rollups & ~admission.standingAlone : rollups;
+    }
+
     /** Gives {@link Slot#mayHaveId} for each event of a block, and false for one without a slot. */
     public static void screen(@Nullable Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
         Lines lines = new Lines(events.size());
@@ -76,7 +86,7 @@ public final class SlotJudge {
     }
 
     /**
-     * Judges an event that is neither a duplicate, late nor early. If it counts, or is newly in the sample of refusals,
+     * Judges an event that is neither a duplicate, late nor early. If it counts on any key, or is newly in the sample of refusals,
      * the slot changes and one effect is appended. Otherwise nothing changes.
      *
      * @param minuteOfDay the one that the event would count in
@@ -105,7 +115,56 @@ public final class SlotJudge {
             throw new IllegalArgumentException("the slot does not hold this event's listener and day");
         }
         Region region = slot.region();
-        int listener = Listeners.find(region, hash, tag, prefetcher.guesses[event]);
+        int listener = turnTo(slot, events, event, keyHashes, minuteOfDay);
+        readHistory(region, listener, 0);
+        if (hasRoom && countIfPlainFirstPlay(minuteOfDay, id, hash)) {
+            record(slot, listener, hash, tag, id, effects);
+            return Verdict.COUNTED;
+        }
+        admission.preferred = preferred;
+        admission.setPlays(0, history, minuteOfDay, priceSteps[0]);
+        CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
+        boolean fits = fit == CapRule.Fit.FITS;
+        int alone = admission.offered & admission.standingAlone;
+        readRollups(region, listener, fits ? admission.offered : alone, minuteOfDay);
+        boolean isSampled = !fits && !wasTallied && admission.samplesRefusal(id);
+        if (!fits && !isSampled && admission.fitting(alone, minuteOfDay, id) == 0) {
+            return verdictFor(fit);
+        }
+        if (!hasRoom) {
+            return Verdict.RETRY;
+        }
+        if (fits) {
+            countedKeys = admission.count(minuteOfDay, id, hash, sink);
+        } else if (isSampled) {
+            admission.sampleRefusal(minuteOfDay, id, sink);
+        }
+        countedKeys |= admission.countOn(alone, minuteOfDay, id);
+        record(slot, listener, hash, tag, id, effects);
+        return verdictFor(fit);
+    }
+
+    /**
+     * Offers the event that was judged last one more key in each of some rollups, such as its track's second artist. If any
+     * counts, that is an effect of its own, in which the main key is refused. So each key is charged as if it were another event's.
+     *
+     * @param wasCounted whether the main key took the event
+     */
+    public void judgeFurtherKeys(
+            Slot slot, EventColumns events, int event, long[][] keyHashes, int minuteOfDay, boolean wasCounted, ByteWriter effects) {
+        int listener = turnTo(slot, events, event, keyHashes, minuteOfDay);
+        int rollups = wasCounted ? admission.offered : admission.offered & admission.standingAlone;
+        readRollups(slot.region(), listener, rollups, minuteOfDay);
+        countedKeys = admission.countOn(rollups, minuteOfDay, events.fingerprints[event]);
+        if (countedKeys != 0) {
+            record(slot, listener, events.listenerHashes[event], events.listenerTags[event], events.fingerprints[event], effects);
+        }
+    }
+
+    /** Loads the event's plays and its listener's cap states, and returns the listener's number. */
+    private int turnTo(Slot slot, EventColumns events, int event, long[][] keyHashes, int minuteOfDay) {
+        Region region = slot.region();
+        int listener = Listeners.find(region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guesses[event]);
         if (listener != Listeners.ABSENT) {
             slot.makeSearchable();
         }
@@ -115,31 +174,16 @@ public final class SlotJudge {
                     listener == Listeners.ABSENT ? 0 : Head.capState(Head.account(region.head(listener), keyIndex));
         }
         countedKeys = 0;
-        readHistory(region, listener, 0);
-        if (hasRoom && countIfPlainFirstPlay(minuteOfDay, id, hash)) {
-            record(slot, listener, hash, tag, id, effects);
-            return Verdict.COUNTED;
-        }
-        admission.preferred = preferred;
-        admission.setPlays(0, history, minuteOfDay, priceSteps[0]);
-        CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
-        if (fit != CapRule.Fit.FITS && (wasTallied || !admission.samplesRefusal(id))) {
-            return verdictFor(fit);
-        }
-        if (!hasRoom) {
-            return Verdict.RETRY;
-        }
-        if (fit == CapRule.Fit.FITS) {
-            for (int rollup = 1; rollup < plays.length; rollup++) {
+        return listener;
+    }
+
+    private void readRollups(Region region, int listener, int rollups, int minuteOfDay) {
+        for (int rollup = 1; rollup < plays.length; rollup++) {
+            if ((rollups >>> rollup & 1) != 0) {
                 readHistory(region, listener, rollup);
                 admission.setPlays(rollup, history, minuteOfDay, priceSteps[rollup]);
             }
-            countedKeys = admission.count(minuteOfDay, id, hash, sink);
-        } else {
-            admission.sampleRefusal(minuteOfDay, id, sink);
         }
-        record(slot, listener, hash, tag, id, effects);
-        return verdictFor(fit);
     }
 
     /** A bit for each key index on which the event that was judged last has counted. */

@@ -1,5 +1,7 @@
 package hushcount.server.read.figure;
 
+import hushcount.server.read.release.DayKeys;
+import hushcount.privacy.Timetable;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
@@ -46,6 +48,8 @@ public final class DayFigures {
         this.keys = keys;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         Parameters parameters = release.parameters();
+ DayKeys day = release.keys();
+ keys.forEach(key -> day.requireCounted(key, minutes));
         PreferredKeys.Filter preferences = release.calibration().preferences();
         estimators = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
@@ -108,19 +112,26 @@ public final class DayFigures {
         Waypoints before = waypoints.from(release.firstReadOfDay() - midnight, ofDay);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));
+                !hasEstimate(key) ? null : estimators.get(key).total(ofDay, before, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
         return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
-                estimators.isEmpty()
-                        ? null
-                        : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
+                !hasEstimate(key) ? null : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
+    }
+
+    private boolean hasEstimate(int key) {
+        return release.parameters().hasEstimates(KeyCodec.keyIndex(keys.get(key), 0));
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */
     private double stddev(int key, int since, int minute) {
+        byte[] encoded = keys.get(key);
+        Timetable own = release.calibration().timetable(Minutes.day(midnight), encoded, 0, encoded.length);
+        if (own != null) {
+            return release.calibration().scale(KeyCodec.keyIndex(encoded, 0)) * own.stddevOfChange(since == minute ? -1 : since - midnight, minute - midnight);
+        }
         return stddevs.computeIfAbsent(
                 new Noise(KeyCodec.keyIndex(keys.get(key), 0), since - midnight, minute - midnight),
                 noise -> noise.since == noise.minute

@@ -40,6 +40,7 @@ public final class KeyList {
     private final Catalogue catalogue;
     private final Details details;
     private final Naming naming;
+ private final KeyCompletion completion;
     private final List<String> groupBy;
     private final List<byte[]> encoded = new ArrayList<>();
     /** By key. */
@@ -52,6 +53,8 @@ public final class KeyList {
     /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
     private int named;
 
+ private int unwatched;
+
     /** The keys that the request gives themselves, rather than by their details. */
     private final BitSet spelledOut = new BitSet();
 
@@ -60,13 +63,14 @@ public final class KeyList {
     private boolean byItems;
     private long reserved;
 
-    KeyList(Release release, Naming naming, Catalogue catalogue, List<String> groupBy, Room room) {
+    KeyList(Release release, KeyCompletion completion, List<String> groupBy, Room room) {
         this.room = room;
         this.release = release;
-        this.catalogue = catalogue;
+        this.completion = completion;
+ catalogue = completion.catalogue();
         this.groupBy = groupBy;
         details = new Details(catalogue);
-        this.naming = naming;
+        naming = completion.naming();
     }
 
     public List<byte[]> encoded() {
@@ -126,7 +130,7 @@ public final class KeyList {
         positions.clear();
         byLabels.clear();
         memberships.clear();
-        overlaps = mayOverlap() && newOverlaps().existAmong(encoded.stream());
+        overlaps = mayOverlap() ? newOverlaps().existAmong(encoded.stream()) : newOverlaps().shareAnItem(encoded);
         if (overlaps) {
             Overlaps inGroups = newOverlaps();
             groups.stream()
@@ -136,7 +140,15 @@ public final class KeyList {
     }
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
-    void add(Map<String, String> given) {
+    void add(Map<String, String> key) {
+        int namedBefore = named;
+        addEach(completion.withIds(key, groupBy));
+        if (named == namedBefore) {
+            throw completion.notWatched();
+        }
+    }
+
+    private void addEach(Map<String, String> given) {
         Set<String> fields =
                 byItems && hasItems(given) ? naming.fields() : naming.fieldsIn(given.keySet(), groupBy, catalogue);
         Map<String, String> wanted = catalogue.chosenBy(given, fields);
@@ -188,6 +200,14 @@ public final class KeyList {
     }
 
     private void addOne(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
+        Map<String, String> values = new HashMap<>(given);
+        values.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
+        // An album's earlier single is not watched with it, and is left out of its sum.
+        completion.withTime(values).ifPresentOrElse(whole -> addWhole(given, whole, fields, wanted), () -> KeyListBody.requireRoom(++unwatched));
+    }
+
+    /** @param values the key's fields, without the labels that {@code given} has too */
+    private void addWhole(Map<String, String> given, Map<String, String> values, Set<String> fields, Map<String, String> wanted) {
         for (String name : groupBy) {
             if (catalogue.describes(name, fields)
                     && details.joins(given.getOrDefault(catalogue.field(), ""), name, given.getOrDefault(name, ""))) {
@@ -203,9 +223,8 @@ public final class KeyList {
                 .toList());
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
-        given.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
-        namesColumns |= !wanted.isEmpty() || !Collections.disjoint(given.keySet(), catalogue.columns());
-        byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(given.keySet(), release.keys()::keyIndex), given);
+        namesColumns |= !wanted.isEmpty() || !Collections.disjoint(values.keySet(), catalogue.columns());
+        byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex), values);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
         int position = earlier == null ? encoded.size() : earlier;
         if (earlier == null) {

@@ -44,6 +44,7 @@ public final class KeyListBody {
     private final Map<String, String> options = new HashMap<>();
     private @Nullable List<String> groupBy;
     private int size;
+ private Set<String> namesOfFirstKey = Set.of();
     private boolean fromQuery;
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 
@@ -140,9 +141,30 @@ public final class KeyListBody {
         require(json.isExpectedStartArrayToken(), rule);
         while (json.nextToken() != JsonToken.END_ARRAY) {
             require(json.isExpectedStartObjectToken(), rule);
-            json.skipChildren();
+            if (size == 0) {
+                namesOfFirstKey = skipToEnd(json);
+            } else {
+                json.skipChildren();
+            }
             requireRoom(++size);
         }
+    }
+
+    /** Returns the names of the object's members, or of more than any key has. */
+    private static Set<String> skipToEnd(JsonParser json) {
+        Set<String> names = new HashSet<>();
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            if (names.size() <= MOST_MEMBERS) {
+                names.add(name);
+            }
+            json.nextToken();
+            json.skipChildren();
+        }
+        return names;
+    }
+
+    public Set<String> namesOfFirstKey() {
+        return namesOfFirstKey;
     }
 
     public static void requireRoom(int keys) {
@@ -153,8 +175,8 @@ public final class KeyListBody {
         }
     }
 
-    public KeyList keysOf(Release release, Naming naming, Catalogue catalogue, Room room) {
-        KeyList keys = new KeyList(release, naming, catalogue, groupBy == null ? List.of() : groupBy, room);
+    public KeyList keysOf(Release release, KeyCompletion completion, Room room) {
+        KeyList keys = new KeyList(release, completion, groupBy == null ? List.of() : groupBy, room);
         forEachKey(keys::add);
         if (keys.needsItems()) {
             keys.restartByItems();

@@ -1,5 +1,8 @@
 package hushcount.server.read.keys;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
+import hushcount.privacy.WatchList;
 import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -20,22 +23,38 @@ import java.util.stream.Collectors;
  */
 public record Naming(Set<String> fields, Set<Set<String>> rollups) {
     public static Naming ofTotals(List<Stop> stops, Catalogue catalogue) {
-        return of(stops.stream().map(Stop::release).toList(), catalogue);
+        return of(stops.stream().map(Stop::release).toList(), stops, catalogue);
     }
 
     public static Naming ofChanges(List<Stop> stops, Catalogue catalogue) {
-        return of(Stop.daysOf(stops), catalogue);
+        return of(Stop.daysOf(stops), stops, catalogue);
     }
 
-    private static Naming of(List<Release> days, Catalogue catalogue) {
+    private static Naming of(List<Release> days, List<Stop> stops, Catalogue catalogue) {
         Release last = days.getLast();
         Set<String> fields = new HashSet<>(last.parameters().fields());
         catalogue.columns().forEach(fields::remove);
         fields.addAll(last.keys().specs().getFirst().fields());
         Set<Set<String>> rollups = keysOf(last);
+ if (rollups.stream().anyMatch(rollup -> rollup.contains(WatchList.FIELD))) {
+ fields.add(WatchList.FIELD);
+}
         rollups.removeIf(fields::containsAll);
         days.forEach(day -> rollups.retainAll(keysOf(day)));
+        rollups.removeIf(rollup -> last.keys().has(itemFieldsOf(rollup, fields, catalogue)) && !isPublishedAt(stops, rollup));
         return new Naming(fields, rollups);
+    }
+
+    private static Set<String> itemFieldsOf(Set<String> rollup, Set<String> fields, Catalogue catalogue) {
+        return Stream.concat(rollup.stream().filter(fields::contains), Stream.of(catalogue.field())).collect(Collectors.toSet());
+    }
+
+    /** Between an hourly or daily rollup's releases, its items stand in for it. */
+    private static boolean isPublishedAt(List<Stop> stops, Set<String> rollup) {
+        return stops.stream().flatMap(stop -> stop.spans().stream()).allMatch(span -> {
+            int keyIndex = span.end().parameters().indexOfKey(rollup);
+            return keyIndex < 0 || Arrays.stream(span.minutes()).allMatch(span.end().keys().specs().get(keyIndex)::isPublishedAt);
+        });
     }
 
     /**

@@ -1,5 +1,8 @@
 package hushcount.server.read.keys;
 
+import hushcount.privacy.WatchList;
+import java.util.TreeMap;
+import java.util.Iterator;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.release.DayKeys;
@@ -17,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds out whether an event can be in two of some keys: whether they agree in the fields that both have, and the catalogue has
- * an item that fits both. Keys of one rollup never do, since each event has one value.
+ * an item that fits both. Keys of one rollup do only if it comes from the catalogue, where a duet counts for two artists.
  */
 final class Overlaps {
     /** Beside its bytes: an array, its buffer, and its place in a set. */
@@ -36,7 +39,35 @@ final class Overlaps {
 
     /** Also true if it would take more items to tell than a look-up may have. */
     boolean existAmong(Stream<byte[]> keys) {
-        return existAmong(keys, (_, _) -> true);
+        List<byte[]> all = keys.toList();
+        return shareAnItem(all) || existAmong(all.stream(), (_, _) -> true);
+    }
+
+    /** Whether two keys of one rollup from the catalogue add up the same item's key. */
+    boolean shareAnItem(List<byte[]> keys) {
+        List<byte[]> derived = keys.stream()
+                .filter(key -> !columnsOf(key).isEmpty() && !columnsOf(key).contains(WatchList.FIELD))
+                .toList();
+        Set<ByteBuffer> parts = new HashSet<>();
+        long bytes = 0;
+        boolean shared = false;
+        for (int at = 0; at < derived.size() && derived.size() > 1 && !shared; at++) {
+            byte[] key = derived.get(at);
+            for (Iterator<Map<String, String>> own = partsOf(day.decode(key)).iterator(); own.hasNext() && !shared; ) {
+                Map<String, String> part = new TreeMap<>(own.next());
+                part.keySet().removeAll(columnsOf(key));
+                byte[] packed = KeyCodec.encode(KeyCodec.keyIndex(key, 0), List.copyOf(part.values()));
+                room.reserve(BYTES_PER_MEMBER + packed.length);
+                bytes += BYTES_PER_MEMBER + packed.length;
+                shared = !parts.add(ByteBuffer.wrap(packed)) || itemsSearched > Room.MOST_KEYS;
+            }
+        }
+        room.reuse(bytes);
+        return shared;
+    }
+
+    private List<String> columnsOf(byte[] key) {
+        return day.specs().get(KeyCodec.keyIndex(key, 0)).rule().fromCatalogue();
     }
 
     /** @param compared which pairs of key indexes to look at */
@@ -82,15 +113,18 @@ final class Overlaps {
     /** What a key's events have for these names. The catalogue tells those that the key lacks. */
     private Stream<ByteBuffer> valuesOf(byte[] key, List<String> names) {
         Map<String, String> own = day.decode(key);
-        return (own.containsKey(catalogue.field()) || own.keySet().containsAll(names) ? Stream.of(own) : partsOf(own))
+        return (own.keySet().containsAll(names) ? Stream.of(own) : partsOf(own))
                 .flatMap(part -> new Details(catalogue).groupsOf(part, Map.of(), names).stream())
                 .map(values -> ByteBuffer.wrap(Group.pack(values)));
     }
 
     private Stream<Map<String, String>> partsOf(Map<String, String> key) {
-        Map<String, String> wanted = new HashMap<>(key);
+        if (key.containsKey(catalogue.field())) {
+ return Stream.of(key);
+}
+ Map<String, String> wanted = new HashMap<>(key);
         wanted.keySet().retainAll(catalogue.columns());
-        return catalogue.itemsWith(wanted).map(item -> {
+        return (wanted.isEmpty() ? Stream.<String>empty() : catalogue.itemsWith(wanted)).map(item -> {
             itemsSearched++;
             Map<String, String> part = new HashMap<>(key);
             part.put(catalogue.field(), item);

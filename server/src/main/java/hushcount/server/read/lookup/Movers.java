@@ -116,7 +116,7 @@ public final class Movers {
     }
 
     private List<Mover> ofKeys(Readings readings, KeyList keys, List<String> fields) {
-        double correlation = correlation();
+        double correlation = correlation(readings);
         return IntStream.range(0, readings.keys())
                 .mapToObj(key -> mover(
                         () -> valuesOf(keys.encoded().get(key), fields),
@@ -126,7 +126,7 @@ public final class Movers {
     }
 
     private List<Mover> ofGroups(Readings readings, KeyList keys) {
-        double correlation = correlation();
+        double correlation = correlation(readings);
         return keys.groups().stream()
                 .map(group -> {
                     Sums sums = new Sums(readings, group.keys());
@@ -155,10 +155,11 @@ public final class Movers {
         return -1;
     }
 
-    /** Periods that meet in one day share that day's noise. */
-    private double correlation() {
+    /** Periods that meet in one day share that day's noise. Keys with trees of their own get the correlation that widens the interval most. */
+ private double correlation(Readings readings) {
         double shared = earlier.spans().getLast().covariance(later.spans().getFirst());
-        return shared / Math.sqrt(variance(earlier) * variance(later));
+        boolean hasOwnTrees = readings.keyIndexes().stream().anyMatch(index -> later.end().keys().specs().get(index).standsAlone());
+ return hasOwnTrees && shared != 0 ? -1 : shared / Math.sqrt(variance(earlier) * variance(later));
     }
 
     private static double variance(Period period) {

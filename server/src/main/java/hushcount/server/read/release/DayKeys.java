@@ -1,5 +1,7 @@
 package hushcount.server.read.release;
 
+import java.util.Locale;
+import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
@@ -33,6 +35,63 @@ public record DayKeys(Day day) {
             throw noKeyWith(fields);
         }
         return index;
+    }
+
+    /**
+     * The key or rollup that these names mean, if any. One from the catalogue may have an id beside a name, such as
+     * {@code artist_id}, and either of the two stands for both.
+     */
+    public Optional<KeySpec> namedBy(Set<String> names) {
+        return has(names)
+                ? Optional.of(specs().get(keyIndex(names)))
+                : specs().stream()
+                        .filter(spec -> !spec.rule().fromCatalogue().isEmpty()
+                                && spec.fields().containsAll(names)
+                                && withoutIds(spec.fields()).equals(withoutIds(names)))
+                        .findFirst();
+    }
+
+    private static Set<String> withoutIds(Collection<String> fields) {
+        return fields.stream().map(field -> Catalogue.NAME_COLUMNS.getOrDefault(field, field)).collect(Collectors.toSet());
+    }
+
+    /** Refuses a key that has no value in one of these minutes, or whose events its rollup's filter leaves out. */
+    public void requireCounted(byte[] key, int[] minutes) {
+        int keyIndex = KeyCodec.keyIndex(key, 0);
+        requirePublished(keyIndex, minutes);
+        if (!specs().get(keyIndex).rule().where().isEmpty()) {
+            requireWithinFilter(keyIndex, decode(key));
+        }
+    }
+
+    public void requirePublished(int keyIndex, int[] minutes) {
+        KeySpec spec = specs().get(keyIndex);
+        for (int at = 0; spec.standsAlone() && at < minutes.length; at++) {
+            if (!spec.isPublishedAt(minutes[at])) {
+                int step = spec.minutesPerRelease();
+                throw new Refusal(
+                        400,
+                        "The rollup %s is published %s, and has no value at %s. Its next release is that of %s. Ask for whole UTC %s."
+                                .formatted(
+                                        spec.fields(),
+                                        spec.rule().publishing().name().toLowerCase(Locale.ROOT),
+                                        Minutes.format(minutes[at]),
+                                        Minutes.format(minutes[at] / step * step + step - 1),
+                                        step == Minutes.PER_DAY ? "days" : "hours"));
+            }
+        }
+    }
+
+    public void requireWithinFilter(int keyIndex, Map<String, String> values) {
+        KeySpec spec = specs().get(keyIndex);
+        values.forEach((field, value) -> {
+            if (!spec.rule().allows(field, value)) {
+                throw new Refusal(
+                        400,
+                        "The rollup %s of %s has a filter on %s, which leaves \"%s\" out."
+                                .formatted(spec.fields(), Minutes.formatDay(day.number()), field, value));
+            }
+        });
     }
 
     public Refusal noKeyWith(Collection<String> fields) {

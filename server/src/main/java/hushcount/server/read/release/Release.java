@@ -1,5 +1,7 @@
 package hushcount.server.read.release;
 
+import hushcount.privacy.KeySpec;
+import java.util.Set;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
@@ -53,6 +55,20 @@ public record Release(View view, View.Published day, int minute) {
     /** By key index. */
     public List<List<String>> keyFields() {
         return keys().fieldsByIndex();
+    }
+
+    /**
+     * The newest release, up to this one, of the hourly or daily rollup with these fields. It is this one for any other key, and if the
+     * rollup has had none.
+     *
+     * @param length of the period that is to end there, or 0. One that the rollup cannot cover also stays at this release.
+     */
+    public Release newestOf(Set<String> fields, int length) {
+        int step = keys().namedBy(fields).map(KeySpec::minutesPerRelease).orElse(1);
+        int newest = minute - (minute + 1) % step;
+        return newest < minute && length % step == 0 && view.standing(newest) instanceof View.Published earlier && new DayKeys(earlier.day()).namedBy(fields).isPresent()
+                ? new Release(view, earlier, newest)
+                : this;
     }
 
     public DayKeys keys() {
