@@ -1,5 +1,8 @@
 package hushcount.bench;
 
+import java.util.Optional;
+import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.wire.EventColumns;
@@ -18,7 +21,14 @@ public final class InlineHost implements Host {
     private final long slotAllowance;
     private final Deque<Task> tasks = new ArrayDeque<>();
 
+    private final FrozenCatalogues catalogues;
+
     public InlineHost(Consumer<byte[]> proposals, long slotAllowance) {
+        this(proposals, slotAllowance, _ -> Optional.empty());
+    }
+
+    public InlineHost(Consumer<byte[]> proposals, long slotAllowance, LocalFiles files) {
+        catalogues = new FrozenCatalogues(files);
         this.proposals = proposals;
         this.slotAllowance = slotAllowance;
     }
@@ -62,6 +72,11 @@ public final class InlineHost implements Host {
     }
 
     @Override
+ public FrozenCatalogues catalogues() {
+ return catalogues;
+}
+
+ @Override
     public long randomLong() {
         return 0;
     }

@@ -1,5 +1,6 @@
 package hushcount.bench.audit;
 
+import java.io.IOException;
 import hushcount.bench.Figures;
 import java.util.EnumSet;
 import java.util.Locale;
@@ -20,7 +21,7 @@ public final class AuditBenchmark implements Callable<Integer> {
     private long seed = 1;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Figures figures = new Figures();
         Set<Bug> caught = EnumSet.noneOf(Bug.class);
         System.err.println("scenario           bug             trials  epsilon  shift  exact  allowed");
@@ -45,6 +46,16 @@ public final class AuditBenchmark implements Callable<Integer> {
                     new Figures()
                             .put("epsilon_at_least", outcome.measured().epsilon())
                             .put("unexplained", outcome.unexplained()));
+        }
+        for (RollupGame.Planted bug : RollupGame.Planted.values()) {
+            Audit.Outcome outcome = RollupGame.play(bug, keys / 40, seed);
+            boolean refuted = Math.max(outcome.measured().shift(), outcome.exactShift()) > RollupGame.ALLOWED_SHIFT;
+            holds &= refuted == (bug != RollupGame.Planted.NONE);
+            figures.put("rollups_" + name(bug), new Figures()
+                    .put("epsilon_at_least", outcome.measured().epsilon())
+                    .put("shift_at_least", outcome.measured().shift())
+                    .put("exact_shift", Double.toString(outcome.exactShift()))
+                    .put("refuted", refuted));
         }
         figures.put("passed", holds).print();
         return holds ? 0 : 1;

@@ -1,26 +1,29 @@
 package hushcount.bench.audit;
 
+import java.util.function.ToDoubleBiFunction;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import java.util.stream.IntStream;
 
-/** The covariance of the main key's noise over a day, from the standard deviations that analysts are told. */
+/** The covariance of a key's noise over its releases, from the standard deviations that analysts are told. */
 final class Covariance {
-    private static final int SIZE = Minutes.PER_DAY;
-
     /** Its Cholesky factor, by row. */
-    private final double[][] lower = new double[SIZE][];
+    private final double[][] lower;
 
+    /** Of the main key. */
     Covariance(Calibration calibration) {
-        double[] variances = IntStream.range(0, SIZE)
-                .mapToDouble(minute -> Math.pow(calibration.stddev(0, minute), 2))
-                .toArray();
-        for (int row = 0; row < SIZE; row++) {
+        this(Minutes.PER_DAY, (row, column) -> {
+            double ofChange = column.equals(row) ? 0 : calibration.stddevOfChange(0, column, row);
+            return (Math.pow(calibration.stddev(0, row), 2) + Math.pow(calibration.stddev(0, column), 2) - ofChange * ofChange) / 2;
+        });
+    }
+
+    Covariance(int releases, ToDoubleBiFunction<Integer, Integer> ofPair) {
+        lower = new double[releases][];
+        for (int row = 0; row < releases; row++) {
             lower[row] = new double[row + 1];
             for (int column = 0; column <= row; column++) {
-                double ofChange = column == row ? 0 : calibration.stddevOfChange(0, column, row);
-                double rest = (variances[row] + variances[column] - ofChange * ofChange) / 2
-                        - dot(lower[row], lower[column], column);
+                double rest = ofPair.applyAsDouble(row, column) - dot(lower[row], lower[column], column);
                 lower[row][column] = column == row ? Math.sqrt(rest) : rest / lower[column][column];
             }
         }
@@ -29,10 +32,10 @@ final class Covariance {
     /** The inverse of the covariance, times the vector. */
     double[] solve(double[] vector) {
         double[] x = vector.clone();
-        for (int row = 0; row < SIZE; row++) {
+        for (int row = 0; row < lower.length; row++) {
             x[row] = (x[row] - dot(lower[row], x, row)) / lower[row][row];
         }
-        for (int row = SIZE - 1; row >= 0; row--) {
+        for (int row = lower.length - 1; row >= 0; row--) {
             x[row] /= lower[row][row];
             for (int column = 0; column < row; column++) {
                 x[column] -= lower[row][column] * x[row];

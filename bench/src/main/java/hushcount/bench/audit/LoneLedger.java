@@ -1,5 +1,6 @@
 package hushcount.bench.audit;
 
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
@@ -42,12 +43,13 @@ final class LoneLedger implements AutoCloseable {
     private final Path folder = Files.createTempDirectory("hushcount-audit-");
     private final Path scratch = folder.resolve("scratch");
     private final Deque<byte[]> proposed = new ArrayDeque<>();
-    private final InlineHost host = new InlineHost(proposed::add, InlineHost.ROOM_FOR_ALL_SLOTS);
+    private final InlineHost host;
     private Committed committed;
     private ShardFiles files;
     private Judging judging;
 
-    LoneLedger(Genesis genesis, Origin origin) throws IOException {
+    LoneLedger(Genesis genesis, Origin origin, LocalFiles shared) throws IOException {
+ host = new InlineHost(proposed::add, InlineHost.ROOM_FOR_ALL_SLOTS, shared);
         this.genesis = genesis;
         committed = Committed.empty(genesis, origin, origin.shards().getFirst());
         files = noListeners();

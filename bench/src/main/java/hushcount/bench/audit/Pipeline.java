@@ -1,5 +1,8 @@
 package hushcount.bench.audit;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -40,7 +43,7 @@ import java.util.stream.Stream;
 
 /** One day of a ledger shard and a counter shard, with the counter's file and look-up. Minutes are of the day. */
 final class Pipeline implements AutoCloseable {
-    private static final int DAY = 20_517;
+    static final int DAY = 20_517;
     private static final int MIDNIGHT = Minutes.firstOf(DAY);
     private static final Genesis.HashKey KEY = new Genesis.HashKey(1, 2);
     private static final Genesis GENESIS =
@@ -56,7 +59,7 @@ final class Pipeline implements AutoCloseable {
     private final List<KnownKey> knownKeys;
     private final SplittableRandom secrets;
     private final DayRules rules;
-    private final LoneLedger ledger = new LoneLedger(GENESIS, ORIGIN);
+    private final LoneLedger ledger;
     private DayLog log = new DayLog(file);
     private Plan plan;
     private DayTally counter;
@@ -67,25 +70,30 @@ final class Pipeline implements AutoCloseable {
     }
 
     Pipeline(Calibration calibration, Bug bug, long seed, long machineBytes) throws IOException {
-        this(calibration, bug, List.of(), seed, machineBytes);
+        this(calibration, bug.inLedger(calibration), null, bug, List.of(), seed, machineBytes);
     }
 
     Pipeline(Calibration calibration, List<KnownKey> knownKeys, long seed) throws IOException {
-        this(calibration, Bug.NONE, knownKeys, seed, Environment.SYSTEM.memoryBytes());
+        this(calibration, calibration, null, Bug.NONE, knownKeys, seed, Environment.SYSTEM.memoryBytes());
     }
 
-    private Pipeline(Calibration calibration, Bug bug, List<KnownKey> knownKeys, long seed, long machineBytes)
+    /** For a day with a frozen catalogue, whose ledger may have been handed another plan than its counter. */
+    Pipeline(Calibration calibration, Calibration inLedger, CheckedFile catalogue, long seed) throws IOException {
+        this(calibration, inLedger, catalogue, Bug.NONE, List.of(), seed, Environment.SYSTEM.memoryBytes());
+    }
+
+    private Pipeline(Calibration calibration, Calibration inLedger, @Nullable CheckedFile catalogue, Bug bug, List<KnownKey> knownKeys, long seed, long machineBytes)
             throws IOException {
         this.knownKeys = knownKeys;
+ ledger = new LoneLedger(GENESIS, ORIGIN, _ -> Optional.ofNullable(catalogue));
         pages = new Pages(scratch, machineBytes);
         this.calibration = calibration;
         this.bug = bug;
         secrets = new SplittableRandom(seed);
         rules = new DayRules(
-                DAY,
-                bug.inLedger(calibration),
+                DAY, inLedger,
                 Settings.DEFAULT.lateness().toMillis(),
-                Settings.DEFAULT.earliness().toMillis());
+                Settings.DEFAULT.earliness().toMillis(), 0, false, catalogue == null ? null : catalogue.id());
         plan = newPlan();
         counter = new DayTally(
                 new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan, hasher, pages, MIDNIGHT, Position.of(ORIGIN));

@@ -3,6 +3,7 @@ package hushcount.bench.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.IOException;
 import hushcount.privacy.Delays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,5 +86,19 @@ class AuditTest {
         boolean planted = tested != KnownKeyGame.Tested.ALL;
         assertThat(outcome.measured().epsilon() > KnownKeyGame.CLAIM.epsilon()).isEqualTo(planted);
         assertThat(outcome.unexplained() > 0).isEqualTo(planted);
+    }
+
+    @Test
+    void theWorstListenerOfRollupsFromTheCatalogueAndTheWatchListComesCloseToTheBudget() throws IOException {
+        Audit.Outcome outcome = RollupGame.play(RollupGame.Planted.NONE, 2000, 1);
+
+        assertThat(outcome.exactShift()).isBetween(0.95 * RollupGame.ALLOWED_SHIFT, RollupGame.ALLOWED_SHIFT);
+        assertThat(outcome.measured().shift()).isBetween(0.7 * outcome.exactShift(), outcome.exactShift());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    void aLedgerThatChargesThemTooLittlePassesIt(RollupGame.Planted bug) throws IOException {
+        assertThat(RollupGame.play(bug, 250, 1).exactShift()).isGreaterThan(RollupGame.ALLOWED_SHIFT);
     }
 }

@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import static hushcount.cli.send.Totals.grouped;
 
+import hushcount.privacy.RollupRule;
 import hushcount.cli.api.Table;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -159,6 +160,11 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
     }
 
     private Optional<String> rollupFinding(RollupOutlooks rollup) {
+        if (!parameters().keys().get(rollup.keyIndex()).rule().equals(RollupRule.PLAIN)) {
+            return Optional.of(
+                    "The rollup %s has noise of %s at midnight. What its caps refuse was not simulated, since it has from_catalogue, where or publish."
+                            .formatted(rollup.name(), grouped(Math.round(Calibration.of(parameters()).stddev(rollup.keyIndex(), Minutes.PER_DAY - 1)))));
+        }
         if (!rollup.wasSimulated()) {
             return Optional.of(
                     "The rollup %s was not simulated: simulated listeners have only track, region and type. Give a file of events."

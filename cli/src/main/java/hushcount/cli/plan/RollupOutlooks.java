@@ -1,5 +1,7 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.RollupRule;
+import java.util.stream.Stream;
 import hushcount.privacy.Parameters;
 import java.util.Collection;
 import java.util.List;
@@ -11,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * What some settings give on one rollup's keys. Its refused events include those that the main key refused.
  *
- * @param bySetting empty if the audience's events lack one of the rollup's fields
+ * @param bySetting empty if the audience's events lack one of the rollup's fields, or if it is not a plain one
  */
 record RollupOutlooks(int keyIndex, List<String> fields, Map<Parameters, Outlook> bySetting) {
     /** For each rollup of settings that differ only in their caps, given by their outlooks on the main key. */
@@ -23,7 +25,7 @@ record RollupOutlooks(int keyIndex, List<String> fields, Map<Parameters, Outlook
                 .mapToObj(keyIndex -> new RollupOutlooks(
                         keyIndex,
                         any.keys().get(keyIndex).fields(),
-                        audience.byRollup(any, keyIndex).stream()
+                        Stream.of(any.keys().get(keyIndex)).filter(rollup -> rollup.rule().equals(RollupRule.PLAIN)).flatMap(_ -> audience.byRollup(any, keyIndex).stream())
                                 .flatMap(byRollup -> Projection.of(byRollup, settings).stream())
                                 .collect(Collectors.toMap(Outlook::parameters, outlook -> outlook))))
                 .toList();

@@ -172,7 +172,8 @@ public final class GetCommand implements Callable<Integer> {
             groupBy.forEach(body.putArray("group_by")::add);
         }
         options().forEach(body::put);
-        return series ? body : body.put("minute", release.toString());
+        // The node knows best which release is the latest of an hourly or daily rollup.
+ return series || (file == null && minute == null) ? body : body.put("minute", release.toString());
     }
 
     /** The release whose keys a file is read for. A series may end in the future. */

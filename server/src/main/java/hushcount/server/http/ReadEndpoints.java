@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.read.Selection;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -155,8 +156,7 @@ final class ReadEndpoints {
     private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Timeline timeline = timeline(exchange, query);
-        send(
+        Timeline timeline = timeline(exchange, query, query.fields().keySet()); send(
                 exchange,
                 PeriodStarts.addTo(lookUps(exchange, timeline.lastMinute()).series(timeline, query.fields()), timeline),
                 format);
@@ -165,7 +165,7 @@ final class ReadEndpoints {
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per", "zone"));
-        Timeline timeline = timeline(exchange, new Query(body.options()));
+        Timeline timeline = timeline(exchange, new Query(body.options()), body.namesOfFirstKey());
         send(
                 exchange,
                 PeriodStarts.addTo(
@@ -173,7 +173,8 @@ final class ReadEndpoints {
                 format);
     }
 
-    private Timeline timeline(Exchange exchange, Query query) {
+    /** @param fields of the key. They are read once the options have been taken from the query. */
+ private Timeline timeline(Exchange exchange, Query query, Set<String> fields) {
         Cadence per = query.cadence("per");
         Integer step = query.minutes("step");
         if (per != null && step != null) {
@@ -194,7 +195,8 @@ final class ReadEndpoints {
             from = Math.max(Objects.requireNonNullElse(from, Integer.MIN_VALUE), times.startOfDay("day", day));
             to = Math.min(Objects.requireNonNullElse(to, Integer.MAX_VALUE), times.endOfDay("day", day));
         }
-        int last = to != null ? to : Math.max(releases.latest().minute(), Objects.requireNonNullElse(from, 0));
+        int length = per == null ? Objects.requireNonNullElse(step, 1) : per.unit() == Cadence.Unit.MINUTES ? per.count() : Minutes.PER_DAY;
+ int last = to != null ? to : Math.max(releases.latest().newestOf(fields, length).minute(), Objects.requireNonNullElse(from, 0));
         int first = from != null ? from : times.days().startOfDayAt(last);
         View view = releases.viewFor(last);
         ReadRoom room = new ReadRoom(exchange);

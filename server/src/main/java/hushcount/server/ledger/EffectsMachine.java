@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
@@ -58,6 +59,8 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
 
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
+
+ FrozenCatalogues catalogues();
 
         /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
@@ -553,6 +556,11 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         }
 
         @Override
+ public FrozenCatalogues catalogues() {
+ return surroundings.catalogues();
+}
+
+ @Override
         public void failed(IOException cause) {
             fail(files, cause);
         }

@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -64,6 +66,8 @@ public final class LedgerService implements AutoCloseable {
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
+ private volatile LocalFiles sharedFiles = _ -> Optional.empty();
+ private final FrozenCatalogues catalogues = new FrozenCatalogues(id -> sharedFiles.content(id));
 
     /**
      * Starts at once. The directory must be on the same file system as Raft's, which links to files in it.
@@ -169,6 +173,11 @@ public final class LedgerService implements AutoCloseable {
     /** The node's counters need memory too, and only refusing events stops them from growing. */
     public void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
         capacity.shareMemory(counterBytes, countersHaveRoom);
+    }
+
+    /** Until this is called, the events of a day with a frozen catalogue wait. */
+    public void readCataloguesFrom(LocalFiles files) {
+        sharedFiles = files;
     }
 
     /** For a node that is about to stop. */
@@ -341,6 +350,11 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
+ public FrozenCatalogues catalogues() {
+ return catalogues;
+}
+
+ @Override
         public void filesGrew() {
             once.ifPresent(JudgingOnce::filesGrew);
         }

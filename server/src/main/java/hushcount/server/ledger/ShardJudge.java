@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.RefusalsByTime;
@@ -38,7 +39,9 @@ final class ShardJudge {
 
         void findOlderIds(EventColumns events, int[] countedMinutes);
 
-        /** The state must be loaded again. */
+        FrozenCatalogues catalogues();
+
+ /** The state must be loaded again. */
         void failed(IOException cause);
     }
 
@@ -197,6 +200,11 @@ final class ShardJudge {
         }
 
         @Override
+ public FrozenCatalogues catalogues() {
+ return owner.catalogues();
+}
+
+ @Override
         public long randomLong() {
             return env.secureRandom().nextLong();
         }

@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
