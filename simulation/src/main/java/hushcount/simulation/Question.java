@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import java.util.Optional;
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
@@ -68,21 +69,21 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
-            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).one(release, period, key);
+            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
                         .many(release, null, catalogue(fields, Map.of()));
             case SUM ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
                         .series(
                                 Timeline.stepping(
                                         release.view(), Math.max(first, minute - 20), minute, 1, Room.UNLIMITED),
                                 key);
             case PERIODS ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
                         .series(
                                 Timeline.per(
                                         release.view(),

@@ -68,6 +68,8 @@ final class Replay {
                 try (ReplayCluster cluster = new ReplayCluster(settings, first, spool.events(), catalogue != null)) {
                     if (catalogue != null) {
                         CatalogueUpload.send(cluster.local().api(Role.OPERATOR), catalogue, Map.of());
+ // The client takes its fields from the newest plan.
+ cluster.moveClock(Minutes.firstOf(first));
                     }
                     HushcountClient client = cluster.local().client().connect();
                     try {

@@ -97,7 +97,7 @@ final class ReplayCluster implements AutoCloseable {
     }
 
     /** A long gap goes in steps, since a day's plan waits for all releases before it and one call cannot wait so long. */
-    private void moveClock(int minute) {
+    void moveClock(int minute) {
         while (minute - clock > LONGEST_STEP_MINUTES) {
             clock += LONGEST_STEP_MINUTES;
             cluster.setClock(start(clock));

@@ -195,7 +195,7 @@ final class ReadEndpoints {
             from = Math.max(Objects.requireNonNullElse(from, Integer.MIN_VALUE), times.startOfDay("day", day));
             to = Math.min(Objects.requireNonNullElse(to, Integer.MAX_VALUE), times.endOfDay("day", day));
         }
-        int length = per == null ? Objects.requireNonNullElse(step, 1) : per.unit() == Cadence.Unit.MINUTES ? per.count() : Minutes.PER_DAY;
+        int length = per == null ? Objects.requireNonNullElse(step, 1) : per.unit() == Cadence.Unit.MINUTES ? per.amount() : Minutes.PER_DAY;
  int last = to != null ? to : Math.max(releases.latest().newestOf(fields, length).minute(), Objects.requireNonNullElse(from, 0));
         int first = from != null ? from : times.days().startOfDayAt(last);
         View view = releases.viewFor(last);

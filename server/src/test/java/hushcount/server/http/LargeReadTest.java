@@ -100,7 +100,7 @@ class LargeReadTest extends WithStagedNode {
 
     private Table lookUpHit() {
         Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
-        return new LookUps(Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), room)
+        return new LookUps(Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), _ -> Optional.empty(), room)
                 .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }
 
