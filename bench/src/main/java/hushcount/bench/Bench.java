@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.bench.accuracy.QuestionsBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
+ QuestionsBenchmark.class,
             ControllerBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,

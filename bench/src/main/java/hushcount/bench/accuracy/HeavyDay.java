@@ -10,7 +10,7 @@ import java.util.List;
 
 /** A day of a hundred billion events at the default settings, measured region by region. */
 record HeavyDay(Forecast first, Forecast second, Forecast third) {
-    private static final int EVENTS_FOR_CAPS = 60_000_000;
+    static final int EVENTS_FOR_CAPS = 60_000_000;
 
     static HeavyDay of(Shape shape, long seed, double regionEvents) {
         Model model = new Model(shape, seed);

@@ -1,0 +1,153 @@
+package hushcount.bench.accuracy;
+
+import hushcount.bench.Figures;
+import hushcount.bench.accuracy.RollupSample.Events;
+import hushcount.cli.plan.Forecast;
+import hushcount.cli.plan.RegionByRegion;
+import hushcount.generator.Discography;
+import hushcount.generator.Model;
+import hushcount.generator.Shape;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Tree;
+import hushcount.privacy.WatchList;
+import hushcount.privacy.noise.Publisher;
+import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * How well one configuration answers a label's questions on a heavy day. A sample of listeners gives the share of events that the
+ * caps keep, pooled over all keys of about the question's size. The product's noise is then drawn for a key of that size.
+ */
+@Command(name = "questions", description = "Measures the errors of new releases, albums, artists and labels under one configuration.")
+public final class QuestionsBenchmark implements Callable<Integer> {
+    private static final int DAY = 2;
+    private static final int DRAWS = 5000;
+    private static final int RELEASE_MINUTE = 300;
+    private static final int ALBUM_LISTENERS = 130_000;
+    private static final int ARTIST_LISTENERS = 7000;
+    private static final int LABEL_TRACKS = 2000;
+
+    /** The plays of a week in the questions as they were asked. The generated artists and labels of those sizes have more. */
+    private static final int ARTIST_WEEK = 146_634;
+
+    private static final int LABEL_WEEK = 1_501_012;
+
+    @Option(names = "--config", description = "Settings with hourly or daily rollups by album, artist and label.")
+    private Path config = Path.of("examples/tidewell.toml");
+
+    @Option(names = "--listeners", description = "The size of the sample.")
+    private int listeners = 100_000;
+
+    @Option(names = "--seed", description = "Decides the day and the noise. The example's settings were chosen on seed 1.")
+    private long seed = 2;
+
+    @Option(names = "--region-events", description = "The most events of one region for the main key's useful share; 0 leaves it out.")
+    private double regionEvents = 1e8;
+
+    @Override
+    public Integer call() throws IOException {
+        Settings settings = SettingsToml.parse(Files.readString(config));
+        Parameters parameters = settings.watch().addTo(settings.privacy(), "track");
+        Model model = new Model(Shape.TIDEWELL_FANS, seed);
+        Calibration calibration = Calibration.of(parameters);
+        RollupSample sample = new RollupSample(model, DAY, calibration, listeners, seed);
+        Publisher publisher = new Publisher(new DayPlan(0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4))));
+        Figures figures = new Figures();
+        for (int perHour : new int[] {1000, 3000, 10_000}) {
+            figures.put("minutes_at_" + perHour, minutesUntilReadable(publisher, sample, perHour));
+        }
+        double perListener = ALBUM_LISTENERS / sample.albumSaves.listeners().doubleValue();
+        Events firstPlays = Events.sumOf(sample.firstPlays.stream().limit(15));
+        Events artists = artistsOfThatSize(sample, model);
+        figures.put("album_first_plays", new Question(publisher, sample.watched, RELEASE_MINUTE + 14, 12).about(firstPlays.raw().sum() * perListener, firstPlays))
+                .put("album_saves", new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1).about(sample.albumSaves.raw().sum() * perListener, sample.albumSaves))
+                .put("artist_week", new Question(publisher, sample.artists, Tree.MINUTES - 1, 7).about(ARTIST_WEEK, artists))
+                .put("generated_artist_week", 7 * ARTIST_LISTENERS * artists.raw().sum() / artists.listeners().sum())
+                .put("label_week", new Question(publisher, sample.labels, Tree.MINUTES - 1, 7).about(LABEL_WEEK, labelsOfThatSize(sample, model)))
+                .put("least_kept_of_large_artists", leastKept(sample.byArtist))
+                .put("least_kept_of_large_labels", leastKept(sample.byLabel));
+        if (regionEvents > 0) {
+            figures.putAll(mainKey(model, parameters));
+        }
+        figures.print();
+        return 0;
+    }
+
+    /** A sum of so many published values, which are a rollup's keys or its days. */
+    private record Question(Publisher publisher, int keyIndex, int minute, int values) {
+        /** The relative error against the raw truth that nine draws in ten stay within. */
+        double error(double truth, double kept) {
+            return IntStream.range(0, DRAWS)
+                    .mapToDouble(draw -> IntStream.range(0, values).mapToDouble(value -> noise(draw * values + value)).sum())
+                    .map(noise -> Math.abs(kept - 1 + noise / truth))
+                    .sorted()
+                    .toArray()[DRAWS * 9 / 10];
+        }
+
+        private double noise(int number) {
+            byte[] key = KeyCodec.encode(keyIndex, List.of("k" + number, WatchList.timeOf(RELEASE_MINUTE)));
+            return (double) publisher.publish(key, 0, key.length, minute, 0);
+        }
+
+        Figures about(double truth, Events events) {
+            return new Figures().put("truth", Math.round(truth)).put("kept", events.kept()).put("error", error(truth, events.kept()));
+        }
+    }
+
+    /** From then on, every watched minute is within 20% in nine draws of ten. */
+    private static int minutesUntilReadable(Publisher publisher, RollupSample sample, int perHour) {
+        for (int minutes = WatchList.MINUTES; minutes > 0; minutes--) {
+            double kept = Events.sumOf(sample.firstPlays.stream().limit(minutes)).kept();
+            if (new Question(publisher, sample.watched, RELEASE_MINUTE + minutes - 1, 1).error(perHour * minutes / 60.0, kept) > 0.2) {
+                return minutes + 1;
+            }
+        }
+        return 1;
+    }
+
+    private Events artistsOfThatSize(RollupSample sample, Model model) {
+        double inSample = (double) ARTIST_LISTENERS * listeners / model.shape().listeners();
+        return Events.sumOf(sample.byArtist.values().stream().filter(artist -> isAbout(artist.listeners().doubleValue(), inSample)));
+    }
+
+    private static Events labelsOfThatSize(RollupSample sample, Model model) {
+        Discography discography = model.discography().orElseThrow();
+        Map<Integer, Long> tracks = IntStream.range(0, discography.oldTracks()).boxed().collect(Collectors.groupingBy(discography::labelOf, Collectors.counting()));
+        return Events.sumOf(sample.byLabel.entrySet().stream()
+                .filter(label -> isAbout(tracks.getOrDefault(label.getKey(), 0L).doubleValue(), LABEL_TRACKS))
+                .map(Map.Entry::getValue));
+    }
+
+    private static boolean isAbout(double size, double wanted) {
+        return size > wanted / 1.5 && size < wanted * 1.5;
+    }
+
+    /** Among the keys that a tenth of the listeners play. */
+    private double leastKept(Map<Integer, Events> byKey) {
+        return byKey.values().stream().filter(key -> key.listeners().sum() > listeners / 10).mapToDouble(Events::kept).min().orElse(1);
+    }
+
+    /** A third day's, with the rollups and with the whole budget. */
+    private Figures mainKey(Model model, Parameters parameters) {
+        Parameters third = Forecast.dayAfter(model.onDay(1), HeavyDay.EVENTS_FOR_CAPS, Forecast.dayAfter(model, HeavyDay.EVENTS_FOR_CAPS, parameters));
+        List<Forecast> days = RegionByRegion.measure(model.onDay(DAY), regionEvents, List.of(third, third.tryRollups(List.of()).orElseThrow()), seed);
+        return new Figures()
+                .put("main_key", DayComparison.describe(days.getFirst(), new Figures()))
+                .put("main_key_without_rollups", DayComparison.describe(days.getLast(), new Figures()));
+    }
+}
