@@ -27,8 +27,13 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
      *
      * @param sensitivity one listener's largest L2 norm on them, over the square root of their share of the budget
      * @param keysTouched the most of them that one listener can add to
+ * @param releases how many values with noise of their own each has in a day
      */
-    private record Part(double sensitivity, int keysTouched) {}
+    private record Part(double sensitivity, int keysTouched, int releases) {
+        Part(double sensitivity, int keysTouched) {
+            this(sensitivity, keysTouched, Tree.MINUTES);
+        }
+    }
 
     static Budget of(Parameters parameters) {
         return of(
@@ -84,7 +89,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     private static SamplerError samplerError(List<Part> parts, double multiplier) {
         return parts.stream()
-                .map(part -> SamplerError.ofKeys(part.keysTouched, multiplier * part.sensitivity))
+                .map(part -> SamplerError.ofKeys(part.keysTouched, multiplier * part.sensitivity, part.releases))
                 .reduce(SamplerError.NONE, SamplerError::plus);
     }
 
@@ -96,7 +101,8 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
             int points = key.caps().beside(caps).points();
-            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points));
+            int releases = key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;
+ parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases));
         }
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();

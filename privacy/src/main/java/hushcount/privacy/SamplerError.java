@@ -19,7 +19,12 @@ public record SamplerError(double sum, double sumOfSquares) {
     private static final double HALF_OF_SHARE = 0.005;
 
     static SamplerError ofKeys(int keys, double scale) {
-        double logRatio = 4 * Tree.MINUTES * NOISE_ERROR * (scale + 16 + 4 * Tree.MINUTES / scale);
+        return ofKeys(keys, scale, Tree.MINUTES);
+    }
+
+    /** For keys that each have so many values with noise of their own. */
+    static SamplerError ofKeys(int keys, double scale, int releases) {
+        double logRatio = 4 * releases * NOISE_ERROR * (scale + 16 + 4 * releases / scale);
         return new SamplerError(keys * logRatio, keys * logRatio * logRatio);
     }
 
