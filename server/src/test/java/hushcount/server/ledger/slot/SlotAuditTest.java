@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RollupCaps;
 import hushcount.wire.LittleEndian;
@@ -105,6 +106,22 @@ class SlotAuditTest {
             copy.replay(effects);
 
             expectAuditToFail(copy, UNDERCHARGED);
+        }
+    }
+
+    /** The bits are those of a tally, of the delays and of a level. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8, 9})
+    void aSampleThatTheCapStatesDoNotShow(int bit) {
+        Calibration day = Calibration.of(Parameters.DEFAULT);
+        try (TestShard leader = new TestShard(day);
+                TestShard copy = new TestShard(day)) {
+            leader.judge(play(0, 0));
+            Effects effects = leader.effectsFrom(0);
+            effects.bytes()[Effects.SAMPLES + bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            copy.replay(effects);
+
+            expectAuditToFail(copy, "does not follow from its listener's last cap state");
         }
     }
 
