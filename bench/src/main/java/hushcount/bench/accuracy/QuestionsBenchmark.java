@@ -38,11 +38,12 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     private static final int DAY = 2;
     private static final int DRAWS = 5000;
     private static final int RELEASE_MINUTE = 300;
-    private static final int ALBUM_LISTENERS = 130_000;
     private static final int ARTIST_LISTENERS = 7000;
     private static final int LABEL_TRACKS = 2000;
 
-    /** The plays of a week in the questions as they were asked. The generated artists and labels of those sizes have more. */
+    // The truths of the questions as they were asked. Generated keys of those sizes have more events, and so would hide the noise.
+    private static final int ALBUM_FIRST_PLAYS = 19_081;
+    private static final int ALBUM_SAVES = 21_957;
     private static final int ARTIST_WEEK = 146_634;
 
     private static final int LABEL_WEEK = 1_501_012;
@@ -71,13 +72,11 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         for (int perHour : new int[] {1000, 3000, 10_000}) {
             figures.put("minutes_at_" + perHour, minutesUntilReadable(publisher, sample, perHour));
         }
-        double perListener = ALBUM_LISTENERS / sample.albumSaves.listeners().doubleValue();
         Events firstPlays = Events.sumOf(sample.firstPlays.stream().limit(15));
         Events artists = artistsOfThatSize(sample, model);
-        figures.put("album_first_plays", new Question(publisher, sample.watched, RELEASE_MINUTE + 14, 12).about(firstPlays.raw().sum() * perListener, firstPlays))
-                .put("album_saves", new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1).about(sample.albumSaves.raw().sum() * perListener, sample.albumSaves))
+        figures.put("album_first_plays", new Question(publisher, sample.watched, RELEASE_MINUTE + 14, 12).about(ALBUM_FIRST_PLAYS, firstPlays))
+                .put("album_saves", new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1).about(ALBUM_SAVES, sample.albumSaves))
                 .put("artist_week", new Question(publisher, sample.artists, Tree.MINUTES - 1, 7).about(ARTIST_WEEK, artists))
-                .put("generated_artist_week", 7 * ARTIST_LISTENERS * artists.raw().sum() / artists.listeners().sum())
                 .put("label_week", new Question(publisher, sample.labels, Tree.MINUTES - 1, 7).about(LABEL_WEEK, labelsOfThatSize(sample, model)))
                 .put("least_kept_of_large_artists", leastKept(sample.byArtist))
                 .put("least_kept_of_large_labels", leastKept(sample.byLabel));
@@ -105,7 +104,7 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         }
 
         Figures about(double truth, Events events) {
-            return new Figures().put("truth", Math.round(truth)).put("kept", events.kept()).put("error", error(truth, events.kept()));
+            return new Figures().put("kept", events.kept()).put("past_per_key", events.pastPerKey().doubleValue() / events.raw().doubleValue()).put("noise", error(truth, 1)).put("error", error(truth, events.kept()));
         }
     }
 

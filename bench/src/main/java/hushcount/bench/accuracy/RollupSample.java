@@ -33,10 +33,14 @@ final class RollupSample {
 
     private static final int LISTENERS_IN_TASK = 500;
 
-    /** Some events, before and after the caps. */
-    record Events(LongAdder listeners, LongAdder raw, LongAdder counted) {
+    /**
+ * Some events, before and after the caps.
+ *
+ * @param pastPerKey those that no number of points would count, since their listener had played the key too often
+ */
+    record Events(LongAdder listeners, LongAdder raw, LongAdder counted, LongAdder pastPerKey) {
         Events() {
-            this(new LongAdder(), new LongAdder(), new LongAdder());
+            this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
         }
 
         static Events sumOf(Stream<Events> all) {
@@ -44,6 +48,7 @@ final class RollupSample {
             all.forEach(part -> {
                 sum.listeners.add(part.listeners.sum());
                 sum.raw.add(part.raw.sum());
+ sum.pastPerKey.add(part.pastPerKey.sum());
                 sum.counted.add(part.counted.sum());
             });
             return sum;
@@ -62,7 +67,7 @@ final class RollupSample {
     final Map<Integer, Events> byArtist = new ConcurrentHashMap<>();
     final Map<Integer, Events> byLabel = new ConcurrentHashMap<>();
 
-    /** Of the day's new albums. Its listeners are those of the whole day. */
+    /** Of the day's new albums.  */
     final Events albumSaves = new Events();
 
     /** By the minutes since the release: first plays of the day's new albums' tracks. */
@@ -76,11 +81,13 @@ final class RollupSample {
     private final Model model;
     private final Discography discography;
     private final Calibration calibration;
+ private final int[] perKey;
     private final Map<Integer, Release> releases;
 
     RollupSample(Model model, int day, Calibration calibration, int listeners, long seed) {
         this.model = model.onDay(day);
         this.calibration = calibration;
+ perKey = IntStream.range(0, calibration.floors().size()).map(keyIndex -> calibration.parameters().capsOf(keyIndex).perKey()).toArray();
         discography = model.discography().orElseThrow();
         releases = discography.releases(day).stream().collect(Collectors.toMap(Release::album, release -> release));
         artists = rollupWith("artist");
@@ -108,12 +115,12 @@ final class RollupSample {
         private final ListenerDay day = new ListenerDay(model);
         private final Admission admission = new Admission(calibration);
         private final Map<Long, PlayHistory> histories = new HashMap<>();
-        private final Set<Long> seen = new HashSet<>();
+        private final Map<Long, Integer> asked = new HashMap<>();
 
         void play(int listener) {
             Arrays.fill(admission.capStates, 0);
             histories.clear();
-            seen.clear();
+            asked.clear();
             IntStream.range(0, day.load(listener)).forEach(this::judge);
         }
 
@@ -134,11 +141,8 @@ final class RollupSample {
         private void judgeNew(Release release, int track, int event, boolean countsForAlbum) {
             int minutesOut = day.minuteOfDay(event) - release.minute();
             boolean isAlbum = release.tracks() >= LEAST_ALBUM_TRACKS;
-            if (minutesOut < WatchList.MINUTES && seen.add(keyOf(watched, track))) {
+            if (minutesOut < WatchList.MINUTES && asked.merge(keyOf(watched, track), 1, Integer::sum) == 1) {
                 (isAlbum ? firstPlays.get(minutesOut) : new Events()).add(counts(watched, track, event));
-            }
-            if (isAlbum && seen.add(keyOf(albums, release.album()))) {
-                albumSaves.listeners.increment();
             }
             if (isAlbum && minutesOut < MINUTES_OF_SAVES && passes(albums, event)) {
                 albumSaves.add(countsForAlbum);
@@ -148,7 +152,9 @@ final class RollupSample {
         private void addTo(Map<Integer, Events> byKey, int keyIndex, int key, int event) {
             if (passes(keyIndex, event)) {
                 Events events = byKey.computeIfAbsent(key, _ -> new Events());
-                events.listeners.add(seen.add(keyOf(keyIndex, key)) ? 1 : 0);
+                int plays = asked.merge(keyOf(keyIndex, key), 1, Integer::sum);
+ events.listeners.add(plays == 1 ? 1 : 0);
+ events.pastPerKey.add(plays > perKey[keyIndex] ? 1 : 0);
                 events.add(counts(keyIndex, key, event));
             }
         }

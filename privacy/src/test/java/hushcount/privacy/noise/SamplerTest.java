@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import hushcount.privacy.Timetable;
+import hushcount.privacy.Publishing;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.stream.IntStream;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Normal;
 import hushcount.privacy.SamplerError;
@@ -117,14 +121,23 @@ class SamplerTest {
     @ValueSource(doubles = {1, 0.325, 0.2})
     void theBoundOnSaltedNoisesErrorHoldsOnAverageOverTheMinutes(double fineWeight) {
         List<Double> shares = Tree.bestShares(fineWeight);
-        double sum = 0;
-        for (int minute = 0; minute < MINUTES; minute++) {
-            double gaussians = Math.sqrt(2 * minute + Tree.LEVELS);
-            double ofQuantiles = (RELATIVE_ERROR + 3 * 0x1p-53) * (gaussians + 14.3) + ABSOLUTE_ERROR * gaussians;
-            double ofFixedPoint = 0x1p-55 * Math.sqrt((18 * 18 + 1) * (minute + 1.0) + Tree.LEVELS);
-            double ofScaling = 2 * 0x1p-53 * 17;
-            sum += (ofQuantiles + ofFixedPoint + ofScaling) * Math.sqrt(Tree.covariance(shares, minute, minute));
-        }
+        double sum = IntStream.range(0, MINUTES).mapToDouble(minute -> errorOfSaltedNoise(shares, minute)).sum();
         assertThat(sum / MINUTES).isLessThan(SamplerError.NOISE_ERROR);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HOURLY", "DAILY", "WATCHED"})
+    void inASmallerTreeItHoldsForEveryLeaf(Publishing publishing) {
+        Timetable timetable = Timetable.of(publishing);
+
+        assertThat(IntStream.range(0, timetable.leaves())).allMatch(leaf -> errorOfSaltedNoise(timetable.shares(), leaf) < SamplerError.NOISE_ERROR);
+    }
+
+    private static double errorOfSaltedNoise(List<Double> shares, int minute) {
+        double gaussians = Math.sqrt(2 * minute + Tree.LEVELS);
+        double ofQuantiles = (RELATIVE_ERROR + 3 * 0x1p-53) * (gaussians + 14.3) + ABSOLUTE_ERROR * gaussians;
+        double ofFixedPoint = 0x1p-55 * Math.sqrt((18 * 18 + 1) * (minute + 1.0) + Tree.LEVELS);
+        double ofScaling = 2 * 0x1p-53 * 17;
+        return (ofQuantiles + ofFixedPoint + ofScaling) * Math.sqrt(Tree.covariance(shares, minute, minute));
     }
 }

@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import hushcount.privacy.Publishing;
+import java.util.stream.IntStream;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -92,8 +94,16 @@ final class TokenLimits {
                 .takeWhile(day -> !day.closed())
                 .map(day -> day.plan().calibration().parameters())
                 .filter(parameters -> parameters.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
-                .mapToInt(Parameters::mostKeysTouched)
+                .mapToInt(parameters -> parameters.mostKeysTouched() - pointsOfDailyRollups(parameters))
                 .reduce(ALWAYS_CHARGED_KEYS, Math::max);
+    }
+
+    /** Their keys cannot be read while their day is open. */
+    private static int pointsOfDailyRollups(Parameters day) {
+        return IntStream.range(0, day.keys().size())
+                .filter(key -> day.keys().get(key).rule().publishing() == Publishing.DAILY)
+                .map(key -> day.capsOf(key).points())
+                .sum();
     }
 
     void admitRead(Token token) {

@@ -143,6 +143,12 @@ class SettingsTomlTest {
             [[rollups]]|key = ["track"]              => rollups.share is missing
             [[rollups]]|key = ["track"]|share = 1.0  => rollups.share
             [[rollups]]|key = ["track"]|share = 0    => rollups: the share
+            rollups = [{key = ["type"], share = 0.1, from_catalogue = true}] => one of the catalogue's columns
+            rollups = [{key = ["track"], share = 0.1, publish = "daily"}]    => needs points and per_key
+            rollups = [{key = ["track"], share = 0.1, publish = "weekly"}]   => rollups.publish must be
+            rollups = [{key = ["track"], share = 0.1, where = "type=save"}]  => rollups.where must be
+            rollups = [{key = ["track"], share = 0.1, where.type = []}]      => needs a value for type
+            watch.share = 0.3|[[rollups]]|key = ["track"]|share = 0.7        => watch.share must be under
             [privacy]|epsilon = 2,5                  => line 2 (epsilon = 2,5)
             [time]|lateness = 1h                     => line 2 (lateness = 1h)
             """)
@@ -150,5 +156,15 @@ class SettingsTomlTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> SettingsToml.parse(lines.replace('|', '\n')))
                 .withMessageContaining(message);
+    }
+
+    @Test
+    void tidewellsExampleAsksEventsForNoneOfTheCataloguesColumnsAndReadsBack() throws IOException {
+        Settings settings = SettingsToml.parse(Files.readString(Path.of("../examples/tidewell.toml")).replace("points = 16", "points = 12"));
+
+        assertThat(settings.privacy().fields()).containsExactly("track", "region", "type");
+        assertThat(settings.privacy().rollups().get(1).fields()).containsExactly("album", "type");
+        assertThat(settings.watch().points()).isEqualTo(12);
+        assertThat(SettingsToml.parse(SettingsToml.format(settings))).isEqualTo(settings);
     }
 }
