@@ -75,6 +75,28 @@ class CatalogueImportTest extends WithStagedNode {
         assertThat(stored.get("columns")).extracting(JsonNode::asString).containsExactly("title");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2020-03-06T05:00Z", "2020-03-06T05:00:30.000Z", "2020-03-06 00:00:00-05", "2020-03-06T14:00:00+0900", "2020-03-05T23:00-06:00", "2020-03-06 05:00:00 UTC"})
+    void aTimeOfReleaseIsKeptInUtc(String cell) throws Exception {
+        store("", "track,released\nhit," + cell);
+
+        assertThat(groups("released")).containsExactly("2020-03-06T05:00Z");
+    }
+
+    @Test
+    void aTimeWithoutAnOffsetIsLeftOutWithAWarningUnlessItIsADatabasesMidnight() throws Exception {
+        assertThat(warnings("", "track,released\nhit,2020-03-06 00:00:00")).isEmpty();
+        assertThat(warnings("", "track,released\nhit,2020-03-06 05:00")).contains("no offset from UTC");
+        assertThat(groups("released")).containsExactly("2020-03-06");
+    }
+
+    @Test
+    void idsGoWithTheirArtistsInOrder() throws Exception {
+        store("?split_artist=%7C", "track,artist,artist_id\nhit,Ada|Bo|Bo,a1|b1|b2");
+
+        assertThat(groups("artist_id&artist=Bo")).containsExactly("b1", "b2");
+    }
+
     @Test
     void aWordThatWasTakenForANullIsReported() throws Exception {
         assertThat(warnings("", "track,title\nhit,None")).contains("read as empty: 1");
@@ -88,6 +110,8 @@ class CatalogueImportTest extends WithStagedNode {
             `` ! {"track":["hit"]} ! must be text
             `` ! track,released|hit,4/26/2024 ! --date-format
             `` ! track,released|hit,06032026 ! --date-format
+            `` ! track,released|hit,2026-03-06T25:00Z ! line 2
+            `` ! track,artist,artist_id|hit,Ada; Bo,a1 ! one id for each artist
             ?date_format=d/M/yyyy ! track,released|hit,4/26/2024 ! line 2
             ?date_format=M/d/yy ! track,released|hit,4/26/99 ! four digits
             ?date_format=mm/dd/yyyy ! track,released|hit,04/26/2024 ! mind the case
