@@ -5,8 +5,11 @@ import { isPlaceField, nameOfValue } from "./places.js";
 const COLUMNS =
   /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed|delayed(_as_of)?|unconfirmed)$/;
 
-/** @param {Privacy} privacy */
-export const viewsOf = (privacy) => [privacy, ...privacy.rollups];
+/**
+ * The pages draw every minute of a day, which hourly and daily rollups and the watch list do not have.
+ * @param {Privacy} privacy
+ */
+export const viewsOf = (privacy) => [privacy, ...privacy.rollups.filter(({ publish = "minutely" }) => publish === "minutely")];
 
 /** @param {View} view */
 export const idOfView = (view) => view.key.join(",");

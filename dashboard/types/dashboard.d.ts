@@ -53,6 +53,7 @@ interface View {
   caps: { points: number; per_key: number; per_hour: number | null };
   max_stddev: number;
   min_threshold: number;
+  publish?: "minutely" | "hourly" | "daily" | "watched";
 }
 
 interface Privacy extends View {

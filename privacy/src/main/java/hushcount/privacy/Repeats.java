@@ -8,8 +8,7 @@ public enum Repeats {
     SPACED,
     /**
      * Each repeat costs what it adds to the tree's norm, given the minutes of all earlier plays of the key. Only a
-     * ledger that keeps a {@link PlayHistory} can give that discount, and any other charges n². No setting chooses it yet:
-     * it counts more of heavy listeners' repeats, and is to ship with prices by key (journal/cap-state.md).
+     * ledger that keeps a {@link PlayHistory} can give that discount, and any other charges n². 
      */
     EXACT
 }

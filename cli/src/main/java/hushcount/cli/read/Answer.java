@@ -17,7 +17,7 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         GOOD("the interval lies within 10% of the figure."),
         FAIR("the interval lies within 30% of the figure."),
         ROUGH("the interval reaches further than 30% from the figure."),
-        AT_LEAST("the count after caps. They may have refused most events, or there are too few to measure how many."),
+        AT_LEAST("the count after caps. They may have refused most events, or it is not measured how many."),
         NOISE("noise alone could give this figure."),
         DELAYED(
                 "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
@@ -52,7 +52,9 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         if (!count.isNumber()) {
             return new Answer(count, "", Quality.UNKNOWN);
         }
-        boolean saturated = !listeners && isSet(row, prefix + "saturated");
+        // An hourly or daily rollup has nulls here, since nothing measures what its caps refuse.
+        boolean unmeasured = row.path("saturated").isNull();
+        boolean saturated = !listeners && (unmeasured || isSet(row, prefix + "saturated"));
         boolean estimated =
                 !listeners && !saturated && row.path(prefix + "estimate").isNumber();
         JsonNode figure = estimated ? row.path(prefix + "estimate") : count;

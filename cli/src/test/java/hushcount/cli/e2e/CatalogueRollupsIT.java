@@ -164,6 +164,7 @@ class CatalogueRollupsIT {
     @Test
     void betweenItsReleasesARollupShowsNothingAndItsTracksStandIn() {
         assertThat(analyst.read("/v1/top?key=artist&minute=2026-03-07T06:00:00Z").body()).contains("is published daily");
+ assertThat(analyst.read("/v1/releases/2026-03-07T06:00:00Z/counts?key=album,type").text()).isEmpty();
         assertThat(analyst.read("/v1/counts?album_id=x1&type=save&minute=2026-03-07T05:30:00Z").body()).contains("is published hourly", "2026-03-07T05:59:00Z");
         assertThat(analyst.read("/v1/counts?artist=Ada&minute=2026-03-07T06:00:00Z").require().required("keys").asInt()).isEqualTo(5);
     }

@@ -94,7 +94,7 @@ public final class Listings {
         return all(release, null, selection, minuteInRows);
     }
 
-    /** The same. With a period, the rows have its change and its marks too. */
+    /** The same. With a period, the rows have its change and its marks too. Between its own releases, an hourly or daily rollup has none. */
     public Table all(Release release, @Nullable Period period, Selection selection, boolean minuteInRows) {
         if (period != null && period.spansDays()) {
             throw new Refusal(
@@ -102,15 +102,14 @@ public final class Listings {
                     "A download lists one day's keys, so since must not reach into the day before. Download each day's part, or ask for risers.");
         }
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        Pages pages = new Pages(release, period, filter);
+        Stop stop = new Stop(release, period);
+        boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
+        Stream<Reading> readings = isPublished ? StreamSupport.stream(new Pages(release, period, filter), false) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
         return table(
-                new Stop(release, period),
-                filter,
-                extras,
-                StreamSupport.stream(pages, false),
+                stop, filter, extras, readings,
                 // A download has its room from the start, and a refusal would end its stream.
                 new DetailsRoom(Room.UNLIMITED));
     }
@@ -129,6 +128,7 @@ public final class Listings {
 
     /** The keys that are largest or, with a period, rose most. The counters rank unconfirmed keys too, so it may ask again. */
     private Stream<Reading> ranked(Stop stop, Selection selection, KeyFilter filter, int n) {
+ requirePublished(stop, filter);
         if (stop.spans().size() > 1) {
             return rankEveryListed(stop, selection, filter, n);
         }
@@ -145,6 +145,10 @@ public final class Listings {
                 return rankEveryListed(stop, selection, filter, n);
             }
         }
+    }
+
+    private static void requirePublished(Stop stop, KeyFilter filter) {
+        stop.release().keys().requirePublished(filter.keyIndex(), stop.spans().getLast().minutes());
     }
 
     private static boolean isRanked(Reading reading) {
@@ -227,6 +231,7 @@ public final class Listings {
 
     /** The keys that are listed and confirmed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
+ requirePublished(stop, filter);
         if (stop.spans().size() == 1) {
             return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false)
                     .filter(Listings::isRanked);
@@ -332,8 +337,7 @@ public final class Listings {
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
-        stop.release().keys().requirePublished(filter.keyIndex(), stop.spans().getLast().minutes());
- return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
+        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
     }
 
     private static Map<String, String> summary(Release release) {
