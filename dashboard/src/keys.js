@@ -9,7 +9,10 @@ const COLUMNS =
  * The pages draw every minute of a day, which hourly and daily rollups and the watch list do not have.
  * @param {Privacy} privacy
  */
-export const viewsOf = (privacy) => [privacy, ...privacy.rollups.filter(({ publish = "minutely" }) => publish === "minutely")];
+export const viewsOf = (privacy) => [
+  privacy,
+  ...privacy.rollups.filter(({ publish = "minutely" }) => publish === "minutely"),
+];
 
 /** @param {View} view */
 export const idOfView = (view) => view.key.join(",");

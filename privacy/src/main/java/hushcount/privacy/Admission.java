@@ -125,9 +125,9 @@ public final class Admission {
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
             if (!followsMainKey(rollup)) {
- continue;
-}
- boolean counted = (countedKeys >>> rollup & 1) != 0;
+                continue;
+            }
+            boolean counted = (countedKeys >>> rollup & 1) != 0;
             tally(
                     rollup,
                     counted
@@ -176,7 +176,7 @@ public final class Admission {
      */
     public long countFirstPlay(long capState, int minute, long fingerprint, long listenerHash) {
         boolean isOnlyKey = (offered & ((1 << keyStates.length) - 2)) == 0;
- long charged = isOnlyKey ? rules[0].afterFirstPlay(capState, minute) : 0;
+        long charged = isOnlyKey ? rules[0].afterFirstPlay(capState, minute) : 0;
         if (charged == 0) {
             return 0;
         }
@@ -204,8 +204,8 @@ public final class Admission {
         }
         for (int index = 0; index < tallyRules.length; index++) {
             if (followsMainKey(index)) {
-tally(index, tierOfCapped(index, fingerprint), sink);
-}
+                tally(index, tierOfCapped(index, fingerprint), sink);
+            }
         }
     }
 

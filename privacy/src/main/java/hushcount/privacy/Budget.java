@@ -27,7 +27,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
      *
      * @param sensitivity one listener's largest L2 norm on them, over the square root of their share of the budget
      * @param keysTouched the most of them that one listener can add to
- * @param releases how many values with noise of their own each has in a day
+     * @param releases how many values with noise of their own each has in a day
      */
     private record Part(double sensitivity, int keysTouched, int releases) {
         Part(double sensitivity, int keysTouched) {
@@ -101,8 +101,9 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
             int points = key.caps().beside(caps).points();
-            int releases = key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;
- parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases));
+            int releases =
+                    key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;
+            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases));
         }
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();

@@ -106,7 +106,9 @@ public record Calibration(
 
     /** It also takes the index of a reserved key. */
     public Publishing publishing(int keyIndex) {
-        return Tallies.isTally(keyIndex) ? Publishing.MINUTELY : parameters.keys().get(keyIndex).rule().publishing();
+        return Tallies.isTally(keyIndex)
+                ? Publishing.MINUTELY
+                : parameters.keys().get(keyIndex).rule().publishing();
     }
 
     /** That of an encoded key on this day, or null if it has the day's own tree. */
@@ -115,7 +117,8 @@ public record Calibration(
         return switch (publishing) {
             case MINUTELY -> null;
             case HOURLY, DAILY -> Timetable.of(publishing);
-            case WATCHED -> WatchList.timetableOf(KeyCodec.decode(key, offset, length).getLast(), day);
+            case WATCHED ->
+                WatchList.timetableOf(KeyCodec.decode(key, offset, length).getLast(), day);
         };
     }
 
@@ -128,7 +131,10 @@ public record Calibration(
         Objects.checkIndex(minute, Tree.MINUTES);
         Publishing publishing = publishing(keyIndex);
         if (publishing != Publishing.MINUTELY) {
-            return scale(keyIndex) * (publishing == Publishing.WATCHED ? WatchList.MOST_STDDEV : Math.sqrt(Timetable.of(publishing).covariance(minute, minute)));
+            return scale(keyIndex)
+                    * (publishing == Publishing.WATCHED
+                            ? WatchList.MOST_STDDEV
+                            : Math.sqrt(Timetable.of(publishing).covariance(minute, minute)));
         }
         return scale(keyIndex) * Math.sqrt(Tree.covariance(levelShares, minute, minute));
     }

@@ -87,7 +87,10 @@ public final class CapRule {
         Publishing publishing = calibration.publishing(keyIndex);
         charges = switch (publishing) {
             case MINUTELY -> new Charges(calibration.levelShares());
-            case HOURLY -> new Charges(Timetable.of(publishing).shares(), Timetable.of(publishing).step());
+            case HOURLY ->
+                new Charges(
+                        Timetable.of(publishing).shares(),
+                        Timetable.of(publishing).step());
             // One leaf gives n², which is enough under any tree, wherever it starts.
             case DAILY, WATCHED -> new Charges(List.of(1.0), Tree.LEAVES);
         };

@@ -27,7 +27,7 @@ public final class Charges {
     /** By the number of levels from where two times part down to the leaves. */
     private final int[] overlaps;
 
- private final int minutesInLeaf;
+    private final int minutesInLeaf;
 
     /** @param levelShares each level's share of the budget, the total first */
     Charges(List<Double> levelShares) {
@@ -48,7 +48,9 @@ public final class Charges {
 
     /** At least the inner product of two events' columns. A play that is not before the event counts as at its time. */
     int overlap(int playMinute, int minute) {
-        return minutesInLeaf == 1 ? overlapOfLeaves(playMinute, minute) : overlapOfLeaves(playMinute / minutesInLeaf, minute / minutesInLeaf);
+        return minutesInLeaf == 1
+                ? overlapOfLeaves(playMinute, minute)
+                : overlapOfLeaves(playMinute / minutesInLeaf, minute / minutesInLeaf);
     }
 
     private int overlapOfLeaves(int playTime, int time) {

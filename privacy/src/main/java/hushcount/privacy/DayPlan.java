@@ -18,14 +18,16 @@ public record DayPlan(
         Calibration calibration,
         DaySecret secret,
         @Nullable String knownKeys,
-        @Nullable Boolean salted, @Nullable String catalogue) {
+        @Nullable Boolean salted,
+        @Nullable String catalogue) {
     private static final byte FINGERPRINT_DOMAIN = 'F';
 
     public DayPlan(int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys) {
         this(day, calibration, secret, knownKeys, true);
     }
 
-    public DayPlan(int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys, @Nullable Boolean salted) {
+    public DayPlan(
+            int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys, @Nullable Boolean salted) {
         this(day, calibration, secret, knownKeys, salted, null);
     }
 
@@ -79,7 +81,8 @@ public record DayPlan(
         for (KeySpec rollup : parameters.rollups()) {
             RollupRule rule = rollup.rule();
             if (!rule.equals(RollupRule.PLAIN)) {
-                names.append(" %s %s %s %s".formatted(rollup.fields(), rule.publishing(), rule.fromCatalogue(), rule.where()));
+                names.append(" %s %s %s %s"
+                        .formatted(rollup.fields(), rule.publishing(), rule.fromCatalogue(), rule.where()));
             }
         }
         if (catalogue != null) {

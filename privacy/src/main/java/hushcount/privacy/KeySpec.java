@@ -10,7 +10,8 @@ import java.util.Set;
  * @param caps none for the main key, or in stored format 1
  * @param rule plain for the main key, or in stored formats 1 to 3
  */
-public record KeySpec(List<String> fields, double share, RollupCaps caps, RollupRule rule) { public static final int MAX_FIELDS = 8;
+public record KeySpec(List<String> fields, double share, RollupCaps caps, RollupRule rule) {
+    public static final int MAX_FIELDS = 8;
 
     /** Shares and points are counted in whole thousandths, so that every replica sums them exactly. */
     static final int UNITS = 1000;
@@ -18,10 +19,15 @@ public record KeySpec(List<String> fields, double share, RollupCaps caps, Rollup
     public KeySpec {
         fields = List.copyOf(fields);
         caps = Objects.requireNonNullElse(caps, RollupCaps.NONE);
- rule = Objects.requireNonNullElse(rule, RollupRule.PLAIN);
- Require.that(fields.containsAll(rule.fromCatalogue()) && fields.containsAll(rule.where().keySet()), "key " + fields + " lacks a field of its filter or of the catalogue");
- Require.that(rule.publishing() == Publishing.MINUTELY || (caps.points() != null && caps.perKey() != null && caps.repeats() != null),
-    "key " + fields + " is not published every minute, so it needs points and per_key of its own");
+        rule = Objects.requireNonNullElse(rule, RollupRule.PLAIN);
+        Require.that(
+                fields.containsAll(rule.fromCatalogue())
+                        && fields.containsAll(rule.where().keySet()),
+                "key " + fields + " lacks a field of its filter or of the catalogue");
+        Require.that(
+                rule.publishing() == Publishing.MINUTELY
+                        || (caps.points() != null && caps.perKey() != null && caps.repeats() != null),
+                "key " + fields + " is not published every minute, so it needs points and per_key of its own");
         Require.range("the number of fields in key", fields.size(), 1, MAX_FIELDS);
         Require.that(fields.stream().noneMatch(String::isEmpty), "key " + fields + " has an empty field name");
         Require.that(Set.copyOf(fields).size() == fields.size(), "key " + fields + " names a field twice");

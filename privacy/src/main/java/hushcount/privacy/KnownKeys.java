@@ -111,7 +111,8 @@ public final class KnownKeys {
         int index = KeyCodec.keyIndex(key, 0);
         List<String> fields = before.parameters().keys().get(index).fields();
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
-            if (fieldsOf(keyIndex).equals(fields) && !parameters.keys().get(keyIndex).standsAlone()) {
+            if (fieldsOf(keyIndex).equals(fields)
+                    && !parameters.keys().get(keyIndex).standsAlone()) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
                 Row row = new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index)));
                 kept.add(row);
@@ -149,7 +150,8 @@ public final class KnownKeys {
             for (Row row : rows.get(keyIndex)) {
                 sink.key(KeyCodec.encode(keyIndex, row.values), row.threshold);
             }
-            if (fieldsOf(keyIndex).contains(itemField) && !parameters.keys().get(keyIndex).standsAlone()) {
+            if (fieldsOf(keyIndex).contains(itemField)
+                    && !parameters.keys().get(keyIndex).standsAlone()) {
                 List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
                 cross(keyIndex, items, markets, sink);
                 List<String> newest = releases.subList(0, Math.min(releases.size(), MOST_IN_SET));

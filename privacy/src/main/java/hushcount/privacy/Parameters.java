@@ -57,7 +57,9 @@ public record Parameters(
                         .allMatch(key -> key.caps().equals(RollupCaps.NONE)),
                 "only a rollup can have caps of its own, and not under the first cap rule");
         Require.that(
-                keys.stream().limit(versions.rollupsHaveOwnCaps() ? 1 : MAX_KEYS).allMatch(key -> key.rule().equals(RollupRule.PLAIN)),
+                keys.stream()
+                        .limit(versions.rollupsHaveOwnCaps() ? 1 : MAX_KEYS)
+                        .allMatch(key -> key.rule().equals(RollupRule.PLAIN)),
                 "only a rollup can have a filter, a timetable or the catalogue's fields, and not under the first cap rule");
         Require.that(
                 !caps.selfSet() || versions.capsCanSetThemselves(),
@@ -162,8 +164,10 @@ public record Parameters(
     /** Every field that some key needs of an event, once, in the order of first use. */
     public List<String> fields() {
         return keys.stream()
-                .flatMap(key -> key.fields().stream().filter(field -> !key.rule().fromCatalogue().contains(field)))
-                .distinct().toList();
+                .flatMap(key -> key.fields().stream()
+                        .filter(field -> !key.rule().fromCatalogue().contains(field)))
+                .distinct()
+                .toList();
     }
 
     /** A rollup that stands alone has no tallies to make estimates from. */

@@ -8,7 +8,7 @@ public enum Repeats {
     SPACED,
     /**
      * Each repeat costs what it adds to the tree's norm, given the minutes of all earlier plays of the key. Only a
-     * ledger that keeps a {@link PlayHistory} can give that discount, and any other charges n². 
+     * ledger that keeps a {@link PlayHistory} can give that discount, and any other charges n².
      */
     EXACT
 }

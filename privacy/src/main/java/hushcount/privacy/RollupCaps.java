@@ -33,7 +33,7 @@ public record RollupCaps(
             return new RollupCaps(points, perKey, repeats);
         }
         boolean followsMain = mainRepeats != null && perKey <= Caps.maxPerKey(mainRepeats);
- return new RollupCaps(points, perKey, followsMain ? mainRepeats : Repeats.SQUARED);
+        return new RollupCaps(points, perKey, followsMain ? mainRepeats : Repeats.SQUARED);
     }
 
     /** A rollup needs no cap by the hour: the main key's has been applied to its events. */

@@ -19,7 +19,9 @@ public record RollupRule(List<String> fromCatalogue, Map<String, List<String>> w
         fromCatalogue = List.copyOf(fromCatalogue);
         where = Collections.unmodifiableMap(new TreeMap<>(where));
         where.forEach((field, values) -> {
-            Require.that(!values.isEmpty() && values.stream().noneMatch(String::isEmpty), "rollups.where needs a value for " + field + ", and none may be empty");
+            Require.that(
+                    !values.isEmpty() && values.stream().noneMatch(String::isEmpty),
+                    "rollups.where needs a value for " + field + ", and none may be empty");
             var _ = KeyCodec.encode(0, values); // Refuses what no key can hold.
         });
     }

@@ -1,9 +1,9 @@
 package hushcount.privacy;
 
-import java.util.function.IntToDoubleFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * The binary tree over a day's minutes, in the Haar basis.
@@ -89,7 +89,9 @@ public final class Tree {
     /** The covariance of two minutes' noise, for a multiplier and sensitivity of 1. */
     public static double covariance(List<Double> shares, int first, int second) {
         double sum = 0;
-        for (int level = 0; level < shares.size() && node(shares.size(), level, first) == node(shares.size(), level, second); level++) {
+        for (int level = 0;
+                level < shares.size() && node(shares.size(), level, first) == node(shares.size(), level, second);
+                level++) {
             sum += weight(shares, level, first) * weight(shares, level, second);
         }
         return sum;

@@ -28,9 +28,9 @@ public record WatchList(double share, int points) {
 
     /** The largest standard deviation that any minute of a watched key has, for a scale of 1. */
     static final double MOST_STDDEV = IntStream.range(0, MINUTES)
-                .mapToDouble(minute -> Math.sqrt(Timetable.watchedFrom(0).covariance(minute, minute)))
-                .max()
-                .orElseThrow();
+            .mapToDouble(minute -> Math.sqrt(Timetable.watchedFrom(0).covariance(minute, minute)))
+            .max()
+            .orElseThrow();
 
     public WatchList {
         Require.that(share == 0 || (share >= 0.001 && share <= 0.5), "watch.share must be 0, or from 0.001 to 0.5");

@@ -17,19 +17,29 @@ class TimetableChargesTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @ParameterizedTest
-    @CsvSource({"HOURLY, EXACT", "HOURLY, SPACED", "HOURLY, SQUARED", "DAILY, EXACT", "DAILY, SPACED", "DAILY, SQUARED"})
+    @CsvSource({"HOURLY, EXACT", "HOURLY, SPACED", "HOURLY, SQUARED", "DAILY, EXACT", "DAILY, SPACED", "DAILY, SQUARED"
+    })
     void noListenerPassesTheNormAndSomeComeClose(Publishing publishing, Repeats repeats) {
-        KeySpec rollup = new KeySpec(List.of("artist"), 0.1, new RollupCaps(POINTS, 12, repeats), new RollupRule(List.of(), Map.of(), publishing));
-        Admission admission = new Admission(Calibration.of(Parameters.DEFAULT.tryRollups(List.of(rollup)).orElseThrow()));
+        KeySpec rollup = new KeySpec(
+                List.of("artist"),
+                0.1,
+                new RollupCaps(POINTS, 12, repeats),
+                new RollupRule(List.of(), Map.of(), publishing));
+        Admission admission = new Admission(
+                Calibration.of(Parameters.DEFAULT.tryRollups(List.of(rollup)).orElseThrow()));
 
-        double most = IntStream.range(0, 2000).mapToDouble(_ -> squaredNormOfADay(admission, Timetable.of(publishing))).max().orElseThrow();
+        double most = IntStream.range(0, 2000)
+                .mapToDouble(_ -> squaredNormOfADay(admission, Timetable.of(publishing)))
+                .max()
+                .orElseThrow();
 
         assertThat(most).isBetween(0.99 * POINTS, POINTS + 1e-9);
     }
 
     /** Plays lie anywhere from a minute to hours apart, and some come before the one that was judged last. */
     private double squaredNormOfADay(Admission admission, Timetable timetable) {
-        List<PlayHistory> keys = Stream.generate(PlayHistory::new).limit(random.nextInt(3, 20)).toList();
+        List<PlayHistory> keys =
+                Stream.generate(PlayHistory::new).limit(random.nextInt(3, 20)).toList();
         admission.capStates[1] = 0;
         int longestGap = random.nextInt(1, 40);
         for (int event = 0, now = random.nextInt(600); event < 200; event++, now += random.nextInt(longestGap)) {
@@ -53,7 +63,8 @@ class TimetableChargesTest {
                 int halves = timetable.leafOf(plays.minute(play)) / half;
                 differences[halves / 2] += halves % 2 == 0 ? 1 : -1;
             }
-            sum += timetable.shares().get(level) * IntStream.of(differences).map(each -> each * each).sum();
+            sum += timetable.shares().get(level)
+                    * IntStream.of(differences).map(each -> each * each).sum();
         }
         return sum;
     }

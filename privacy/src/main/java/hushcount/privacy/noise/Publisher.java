@@ -1,17 +1,17 @@
 package hushcount.privacy.noise;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
-import hushcount.privacy.Publishing;
-import hushcount.privacy.Timetable;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only code that turns an exact count into a published one, or decides that a key is listed. One per thread and
@@ -25,9 +25,9 @@ public final class Publisher {
 
     private final Calibration calibration;
     private final int day;
-private final Gaussians gaussians;
+    private final Gaussians gaussians;
     private final TreeNoise tree;
- private final Map<List<Double>, TreeNoise> smallTrees = new HashMap<>();
+    private final Map<List<Double>, TreeNoise> smallTrees = new HashMap<>();
     private final long[][] thresholds;
     /** By key index: rounded noise is larger with a chance under 2⁻¹⁹⁰. */
     private final long[] largestNoise;
@@ -41,7 +41,7 @@ private final Gaussians gaussians;
 
     public Publisher(DayPlan plan) {
         calibration = plan.calibration();
- day = plan.day();
+        day = plan.day();
         gaussians = new Gaussians(plan.secret(), plan.day());
         List<Double> shares = calibration.levelShares();
         tree = plan.hasSalts() ? new SaltedNoise(shares) : new UnsaltedNoise(shares);
@@ -121,8 +121,8 @@ private final Gaussians gaussians;
         long bar = Long.MAX_VALUE;
         for (int minute = first; minute <= last; minute++) {
             if (!noisy || shows(minute)) {
-bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
-}
+                bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
+            }
         }
         return Math.max(bar, calibration.floor(keyIndex));
     }

@@ -22,7 +22,7 @@ final class SaltedNoise implements TreeNoise {
     private static final Map<List<Double>, Spreads> BY_SHARES = new ConcurrentHashMap<>();
 
     private final Spreads spreads;
- private final int rootHeight;
+    private final int rootHeight;
 
     /** By minute: the noise of all minutes before it. Set at each start of a block that was passed. */
     private final long[] before = new long[Tree.MINUTES + 1];
@@ -32,7 +32,7 @@ final class SaltedNoise implements TreeNoise {
 
     /** With fewer shares than the day's tree has, the tree is smaller, and its leaves take the place of minutes. */
     SaltedNoise(List<Double> shares) {
- rootHeight = shares.size() - 1;
+        rootHeight = shares.size() - 1;
         spreads = BY_SHARES.computeIfAbsent(shares, Spreads::new);
     }
 

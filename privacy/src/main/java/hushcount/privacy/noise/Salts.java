@@ -1,7 +1,7 @@
 package hushcount.privacy.noise;
 
-import hushcount.privacy.Timetable;
 import hushcount.privacy.Require;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.privacy.Timetable;
-import hushcount.privacy.Publishing;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.stream.IntStream;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Normal;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.SamplerError;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SamplerTest {
@@ -121,7 +121,9 @@ class SamplerTest {
     @ValueSource(doubles = {1, 0.325, 0.2})
     void theBoundOnSaltedNoisesErrorHoldsOnAverageOverTheMinutes(double fineWeight) {
         List<Double> shares = Tree.bestShares(fineWeight);
-        double sum = IntStream.range(0, MINUTES).mapToDouble(minute -> errorOfSaltedNoise(shares, minute)).sum();
+        double sum = IntStream.range(0, MINUTES)
+                .mapToDouble(minute -> errorOfSaltedNoise(shares, minute))
+                .sum();
         assertThat(sum / MINUTES).isLessThan(SamplerError.NOISE_ERROR);
     }
 
@@ -130,7 +132,8 @@ class SamplerTest {
     void inASmallerTreeItHoldsForEveryLeaf(Publishing publishing) {
         Timetable timetable = Timetable.of(publishing);
 
-        assertThat(IntStream.range(0, timetable.leaves())).allMatch(leaf -> errorOfSaltedNoise(timetable.shares(), leaf) < SamplerError.NOISE_ERROR);
+        assertThat(IntStream.range(0, timetable.leaves()))
+                .allMatch(leaf -> errorOfSaltedNoise(timetable.shares(), leaf) < SamplerError.NOISE_ERROR);
     }
 
     private static double errorOfSaltedNoise(List<Double> shares, int minute) {

@@ -32,13 +32,27 @@ class TimetableNoiseTest {
     private static final int WATCHED = 3;
     private static final int RELEASE = 301;
     private static final Calibration CALIBRATION = Calibration.of(WatchList.DEFAULT.addTo(
-            Parameters.DEFAULT.tryRollups(List.of(rollup("album", Publishing.HOURLY), rollup("artist", Publishing.DAILY))).orElseThrow(), "track"));
-    private static final Salts SALTS = Salts.NONE.then(0, 1).then(70, 2).then(75, 3).then(304, 4).then(340, 5).then(1000, 6);
+            Parameters.DEFAULT
+                    .tryRollups(List.of(rollup("album", Publishing.HOURLY), rollup("artist", Publishing.DAILY)))
+                    .orElseThrow(),
+            "track"));
+    private static final Salts SALTS = Salts.NONE
+            .then(0, 1)
+            .then(70, 2)
+            .then(75, 3)
+            .then(304, 4)
+            .then(340, 5)
+            .then(1000, 6);
 
-    private final Publisher publisher = new Publisher(new DayPlan(DAY, CALIBRATION, new DaySecret("ab".repeat(32)))).under(SALTS);
+    private final Publisher publisher =
+            new Publisher(new DayPlan(DAY, CALIBRATION, new DaySecret("ab".repeat(32)))).under(SALTS);
 
     private static KeySpec rollup(String field, Publishing publishing) {
-        return new KeySpec(List.of(field), 0.1, new RollupCaps(1000, 8, Repeats.EXACT), new RollupRule(List.of(), Map.of(), publishing));
+        return new KeySpec(
+                List.of(field),
+                0.1,
+                new RollupCaps(1000, 8, Repeats.EXACT),
+                new RollupRule(List.of(), Map.of(), publishing));
     }
 
     private static byte[] key(int keyIndex, int number) {
@@ -57,17 +71,29 @@ class TimetableNoiseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, -1, 59", "1, 59, 119", "1, 299, 719", "1, -1, 1439", "2, -1, 1439", "3, -1, 301", "3, 303, 304", "3, 315, 360", "3, 360, 900"})
+    @CsvSource({
+        "1, -1, 59",
+        "1, 59, 119",
+        "1, 299, 719",
+        "1, -1, 1439",
+        "2, -1, 1439",
+        "3, -1, 301",
+        "3, 303, 304",
+        "3, 315, 360",
+        "3, 360, 900"
+    })
     void aChangeHasItsStatedNoiseWhateverTheSalts(int keyIndex, int from, int to) {
         double variance = IntStream.range(0, 10_000)
                 .mapToObj(number -> key(keyIndex, number))
-                .mapToLong(key -> publisher.publish(key, 0, key.length, to, 0) - (from < 0 ? 0 : publisher.publish(key, 0, key.length, from, 0)))
+                .mapToLong(key -> publisher.publish(key, 0, key.length, to, 0)
+                        - (from < 0 ? 0 : publisher.publish(key, 0, key.length, from, 0)))
                 .map(change -> change * change)
                 .average()
                 .orElseThrow();
 
         byte[] key = key(keyIndex, 0);
-        double stated = CALIBRATION.scale(keyIndex) * CALIBRATION.timetable(DAY, key, 0, key.length).stddevOfChange(from, to);
+        double stated = CALIBRATION.scale(keyIndex)
+                * CALIBRATION.timetable(DAY, key, 0, key.length).stddevOfChange(from, to);
         assertThat(Math.sqrt(variance)).isCloseTo(stated, withinPercentage(3));
     }
 
@@ -78,7 +104,8 @@ class TimetableNoiseTest {
         assertThat(minutesThatShow(key(WATCHED, 0))).startsWith(RELEASE);
         assertThat(minutesThatShow(watched(0, -WatchList.MINUTES))).isEmpty();
         assertThat(minutesThatShow(watched(0, Tree.MINUTES))).isEmpty();
-        assertThat(minutesThatShow(KeyCodec.encode(WATCHED, List.of("k", "Tomorrow")))).isEmpty();
+        assertThat(minutesThatShow(KeyCodec.encode(WATCHED, List.of("k", "Tomorrow"))))
+                .isEmpty();
     }
 
     private List<Integer> minutesThatShow(byte[] key) {
@@ -96,7 +123,9 @@ class TimetableNoiseTest {
         byte[] key = watched(0, -100);
         Timetable timetable = CALIBRATION.timetable(DAY, key, 0, key.length);
 
-        assertThat(IntStream.range(0, Tree.MINUTES).filter(timetable::covers)).hasSize(28).startsWith(0);
+        assertThat(IntStream.range(0, Tree.MINUTES).filter(timetable::covers))
+                .hasSize(28)
+                .startsWith(0);
     }
 
     @ParameterizedTest
@@ -111,7 +140,9 @@ class TimetableNoiseTest {
     /** Published days are read with these. */
     @Test
     void theSharesNeverChange() {
-        assertThat(List.of(Timetable.of(Publishing.HOURLY).shares().hashCode(), Timetable.of(Publishing.WATCHED).shares().hashCode()))
-                .containsExactly(  -1885225346, -1737983051);
+        assertThat(List.of(
+                        Timetable.of(Publishing.HOURLY).shares().hashCode(),
+                        Timetable.of(Publishing.WATCHED).shares().hashCode()))
+                .containsExactly(-1885225346, -1737983051);
     }
 }

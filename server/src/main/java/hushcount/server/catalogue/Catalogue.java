@@ -2,15 +2,15 @@ package hushcount.server.catalogue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Collections;
-import hushcount.privacy.WatchList;
-import hushcount.formats.Minutes;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.privacy.WatchList;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +32,8 @@ public final class Catalogue {
     public static final String VALUE_SEPARATOR = "; ";
 
     public static final String RELEASED = "released";
-    public static final List<String> DETAILS = List.of("title", "artist", "album", "label", RELEASED, "artist_id", "album_id");
+    public static final List<String> DETAILS =
+            List.of("title", "artist", "album", "label", RELEASED, "artist_id", "album_id");
 
     /** By a column of ids, the column of the names that it tells apart. */
     public static final Map<String, String> NAME_COLUMNS = Map.of("artist_id", "artist", "album_id", "album");
@@ -58,7 +59,7 @@ public final class Catalogue {
         public String get(String column) {
             String cell = details.get(DETAILS.indexOf(column));
             String names = cell.isEmpty() ? NAME_COLUMNS.get(column) : null;
- return names == null ? cell : get(names);
+            return names == null ? cell : get(names);
         }
 
         /** Empty if the row has no date, or only a date. */
@@ -81,7 +82,7 @@ public final class Catalogue {
     private final Bytes file;
     private final Summary summary;
     private final int firstIndex;
- private final int storedDetails;
+    private final int storedDetails;
     private final Scope scope;
     /** This one, without its scope. */
     private final Catalogue whole;
@@ -89,7 +90,7 @@ public final class Catalogue {
     private volatile List<Row> lastFound = List.of();
 
     private Catalogue(String id, Bytes file, Summary summary, int firstIndex, int storedDetails) {
- this.storedDetails = storedDetails;
+        this.storedDetails = storedDetails;
         this.id = id;
         this.file = file;
         this.summary = summary;
@@ -103,7 +104,7 @@ public final class Catalogue {
         file = whole.file;
         summary = whole.summary;
         firstIndex = whole.firstIndex;
- storedDetails = whole.storedDetails;
+        storedDetails = whole.storedDetails;
         this.scope = scope;
         this.whole = whole;
     }
@@ -146,13 +147,18 @@ public final class Catalogue {
         int end = Math.toIntExact(content.size() - 2 * Integer.BYTES);
         ByteBuffer tail = file.at(end, 2 * Integer.BYTES);
         int version = tail.getInt(Integer.BYTES);
- if (version < 1 || version > VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new IllegalStateException("the catalogue needs a later hushcount");
         }
         byte[] json = file.bytes(end - tail.getInt(0), tail.getInt(0));
         Summary summary = Json.read(json, Summary.class);
         int indexBytes = (1 + summary.columns.size()) * summary.rows * Long.BYTES;
-        return new Catalogue(id, file::at, summary, end - json.length - indexBytes, version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size());
+        return new Catalogue(
+                id,
+                file::at,
+                summary,
+                end - json.length - indexBytes,
+                version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size());
     }
 
     /** By which another node finds the same catalogue. */
@@ -222,7 +228,9 @@ public final class Catalogue {
 
     /** The items that come out on a UTC day, with or without a time. */
     public Stream<String> itemsReleasedOn(int day) {
-        return Stream.concat(itemsWith(Map.of(RELEASED, Minutes.formatDay(day))), itemsReleasedAt(Minutes.firstOf(day), Minutes.lastOf(day)));
+        return Stream.concat(
+                itemsWith(Map.of(RELEASED, Minutes.formatDay(day))),
+                itemsReleasedAt(Minutes.firstOf(day), Minutes.lastOf(day)));
     }
 
     /** The items whose time of release is one of these minutes. */
@@ -296,7 +304,7 @@ public final class Catalogue {
             cells.add(new String(cell(file, at, 0), UTF_8));
         }
         cells.addAll(Collections.nCopies(DETAILS.size() - storedDetails, ""));
- return new Row(cells.getFirst(), cells.subList(1, cells.size()));
+        return new Row(cells.getFirst(), cells.subList(1, cells.size()));
     }
 
     /** A cell is its length, in two bytes, and its UTF-8. */

@@ -49,7 +49,8 @@ public record CatalogueInput(
         }
         ReleaseDates dates = new ReleaseDates(dateFormat);
         List<ListCells> lists = Catalogue.DETAILS.stream()
-                .map(detail -> new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
+                .map(detail ->
+                        new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
                 .toList();
         KeyRecords records = new KeyRecords(
                 in, EventLayout.ofFields(columns, details, renamed).withArrays(), keepsSpaces);
@@ -67,15 +68,19 @@ public record CatalogueInput(
             // rows.
             if (rowCount(values, records.line()) == 1 || !values.equals(previous)) {
                 for (List<String> row : rowsOf(values)) {
- out.add(row);
-}
-}
+                    out.add(row);
+                }
+            }
             previous = values;
         }
         if (out.rows() == 0) {
             throw new BadInputException("it has no records");
         }
-        return Stream.of(lists.stream().flatMap(list -> list.note().stream()), dates.note().stream(), records.notes().stream()).flatMap(notes -> notes)
+        return Stream.of(
+                        lists.stream().flatMap(list -> list.note().stream()),
+                        dates.note().stream(),
+                        records.notes().stream())
+                .flatMap(notes -> notes)
                 .toList();
     }
 
@@ -95,7 +100,8 @@ public record CatalogueInput(
             List<String> own = values.get(cell);
             if (partnerOf(cell) == cell) {
                 rows *= own.size();
-            } else if (!own.equals(List.of("")) && own.size() != values.get(partnerOf(cell)).size()) {
+            } else if (!own.equals(List.of(""))
+                    && own.size() != values.get(partnerOf(cell)).size()) {
                 String column = Catalogue.DETAILS.get(cell - 1);
                 throw new BadInputException("line %d: \"%s\" must have one id for each %s, in the same order"
                         .formatted(line, column, nameColumnOf(column)));
@@ -115,7 +121,8 @@ public record CatalogueInput(
         return rows.size() == 1 ? rows : rows.stream().distinct().toList();
     }
 
-    private static void addEachCombination(List<List<String>> values, int[] chosen, List<String> row, List<List<String>> rows) {
+    private static void addEachCombination(
+            List<List<String>> values, int[] chosen, List<String> row, List<List<String>> rows) {
         int cell = row.size();
         if (cell == values.size()) {
             rows.add(List.copyOf(row));

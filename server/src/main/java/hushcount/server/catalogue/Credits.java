@@ -58,7 +58,8 @@ public final class Credits {
         if (cached != null && Arrays.equals(cached.item, 0, cached.item.length, bytes, from, to)) {
             return cached;
         }
-        List<Catalogue.Row> rows = catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
+        List<Catalogue.Row> rows =
+                catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
         OfItem found = creditsIn(Arrays.copyOfRange(bytes, from, to), rows);
         if (bytesOf(found) <= MOST_CACHED_BYTES) {
             cache[place] = found;
@@ -74,7 +75,9 @@ public final class Credits {
             parts[keyIndex] = partsIn(columns.isEmpty() ? List.of() : rows, columns);
             if (parts[keyIndex].length > 0 && columns.contains(WatchList.FIELD)) {
                 releaseMinutes = Arrays.stream(parts[keyIndex])
-                        .mapToLong(part -> WatchList.minuteOf(KeyCodec.decode(part).getFirst()).orElseThrow())
+                        .mapToLong(
+                                part -> WatchList.minuteOf(KeyCodec.decode(part).getFirst())
+                                        .orElseThrow())
                         .toArray();
             }
         }

@@ -1,12 +1,12 @@
 package hushcount.server.catalogue;
 
-import java.time.ZoneId;
-import java.time.LocalDateTime;
-import java.time.ZonedDateTime;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;

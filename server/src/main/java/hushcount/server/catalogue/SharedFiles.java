@@ -242,7 +242,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
 
     private static Need needOf(String id, View view) {
         StoredCatalogue catalogue = view.schedule().catalogue();
-        return catalogue != null && catalogue.file().equals(id) && view.filesOfPlans().noneMatch(id::equals) ? Need.READS : Need.RELEASES;
+        return catalogue != null
+                        && catalogue.file().equals(id)
+                        && view.filesOfPlans().noneMatch(id::equals)
+                ? Need.READS
+                : Need.RELEASES;
     }
 
     /** Whether the file is on the disk, and sound. */

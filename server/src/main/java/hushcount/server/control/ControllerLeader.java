@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -18,6 +17,7 @@ import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.plan.CapPlanner;
+import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
 import hushcount.server.control.release.Calendar;
@@ -80,7 +80,7 @@ final class ControllerLeader {
     private final FirstMinutes firstMinutes;
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
- private final CataloguePlanner catalogues;
+    private final CataloguePlanner catalogues;
     private final WitnessedLog log;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
@@ -98,7 +98,7 @@ final class ControllerLeader {
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
- catalogues = new CataloguePlanner(env, office.drafter().files());
+        catalogues = new CataloguePlanner(env, office.drafter().files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
@@ -236,13 +236,17 @@ final class ControllerLeader {
             return Optional.empty();
         }
         return catalogues.next(state(), nowMillis).map(frozen -> {
-            Parameters chosen = frozen.applyTo(parameters.get(), state().policy().settings().watch());
+            Parameters chosen =
+                    frozen.applyTo(parameters.get(), state().policy().settings().watch());
             return new DayPlan(
                             day,
                             Calibration.of(chosen).preferring(known.get().preferred()),
                             DaySecret.generate(env.secureRandom()),
                             known.get().file())
-                    .withCatalogue(chosen.needCatalogue() && frozen.catalogue().rows() > 0 ? frozen.catalogue().id() : null);
+                    .withCatalogue(
+                            chosen.needCatalogue() && frozen.catalogue().rows() > 0
+                                    ? frozen.catalogue().id()
+                                    : null);
         });
     }
 

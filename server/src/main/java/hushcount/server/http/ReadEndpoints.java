@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.read.Selection;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -13,6 +12,7 @@ import hushcount.server.read.FieldValues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.PrivacyReport;
+import hushcount.server.read.Selection;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Cadence;
 import hushcount.server.read.release.Counted;
@@ -118,12 +118,14 @@ final class ReadEndpoints {
         Catalogue catalogue = access.catalogue(exchange.token());
         Function<Release, Table> lookUp = release -> lookUps(exchange, release.minute())
                 .one(named(exchange, release), times.since(since, release), query.fields());
-        Function<Release, Table> atNewest = latest -> lookUp.apply(newestOf(query.fields().keySet(), latest, since));
- // A sum may be too large to read on a guess at the latest release.
+        Function<Release, Table> atNewest =
+                latest -> lookUp.apply(newestOf(query.fields().keySet(), latest, since));
+        // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
                 : Collections.disjoint(query.fields().keySet(), catalogue.columns())
-                        ? releases.ofLatest(atNewest) : atNewest.apply(releases.latest());
+                        ? releases.ofLatest(atNewest)
+                        : atNewest.apply(releases.latest());
         exchange.reply().header(Counted.HEADER, row.counted().word());
         // In JSON the one row stands by itself, which is one line of NDJSON.
         row.writeTo(
@@ -134,7 +136,11 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "zone"));
         LocalTimes times = LocalTimes.in(body.options().get("zone"));
-        Release release = release(exchange, times.release(body.options().get("minute")), body.namesOfFirstKey(), body.options().get("since"));
+        Release release = release(
+                exchange,
+                times.release(body.options().get("minute")),
+                body.namesOfFirstKey(),
+                body.options().get("since"));
         Period period = times.since(body.options().get("since"), release);
         send(exchange, lookUps(exchange, body, release.minute()).many(release, period, body), format);
     }
@@ -143,7 +149,11 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "against", "zone"));
         LocalTimes times = LocalTimes.in(body.options().get("zone"));
-        Release release = release(exchange, times.release(body.options().get("minute")), body.namesOfFirstKey(), body.options().get("since"));
+        Release release = release(
+                exchange,
+                times.release(body.options().get("minute")),
+                body.namesOfFirstKey(),
+                body.options().get("since"));
         Period period = times.since(body.options().get("since"), release);
         if (period == null) {
             throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
@@ -156,7 +166,8 @@ final class ReadEndpoints {
     private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Timeline timeline = timeline(exchange, query, query.fields().keySet()); send(
+        Timeline timeline = timeline(exchange, query, query.fields().keySet());
+        send(
                 exchange,
                 PeriodStarts.addTo(lookUps(exchange, timeline.lastMinute()).series(timeline, query.fields()), timeline),
                 format);
@@ -174,7 +185,7 @@ final class ReadEndpoints {
     }
 
     /** @param fields of the key. They are read once the options have been taken from the query. */
- private Timeline timeline(Exchange exchange, Query query, Set<String> fields) {
+    private Timeline timeline(Exchange exchange, Query query, Set<String> fields) {
         Cadence per = query.cadence("per");
         Integer step = query.minutes("step");
         if (per != null && step != null) {
@@ -195,8 +206,12 @@ final class ReadEndpoints {
             from = Math.max(Objects.requireNonNullElse(from, Integer.MIN_VALUE), times.startOfDay("day", day));
             to = Math.min(Objects.requireNonNullElse(to, Integer.MAX_VALUE), times.endOfDay("day", day));
         }
-        int length = per == null ? Objects.requireNonNullElse(step, 1) : per.unit() == Cadence.Unit.MINUTES ? per.amount() : Minutes.PER_DAY;
- int last = to != null ? to : Math.max(releases.latest().newestOf(fields, length).minute(), Objects.requireNonNullElse(from, 0));
+        int length = per == null
+                ? Objects.requireNonNullElse(step, 1)
+                : per.unit() == Cadence.Unit.MINUTES ? per.amount() : Minutes.PER_DAY;
+        int last = to != null
+                ? to
+                : Math.max(releases.latest().newestOf(fields, length).minute(), Objects.requireNonNullElse(from, 0));
         int first = from != null ? from : times.days().startOfDayAt(last);
         View view = releases.viewFor(last);
         ReadRoom room = new ReadRoom(exchange);
@@ -234,7 +249,8 @@ final class ReadEndpoints {
         List<String> groupBy = query.names("group_by");
         Selection selection = query.selection();
         Release release = release(exchange, minute, selection.fields(), null);
-        if (groupBy != null) { makeRoomForPages(exchange);
+        if (groupBy != null) {
+            makeRoomForPages(exchange);
             send(exchange, listings(exchange, release).topGroups(release, null, selection, groupBy, n), format);
             return;
         }
@@ -262,10 +278,7 @@ final class ReadEndpoints {
             makeRoomForPages(exchange);
         }
         if (groupBy != null) {
-            send(
-                    exchange,
-                    listings(exchange, release).topGroups(release, period, selection, groupBy, n),
-                    format);
+            send(exchange, listings(exchange, release).topGroups(release, period, selection, groupBy, n), format);
             return;
         }
         exchange.reply().takeTurn();

@@ -1,8 +1,7 @@
 package hushcount.server.http;
 
-import hushcount.privacy.Publishing;
-import java.util.stream.IntStream;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Schedule;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * How fast each analyst's token may read on this node. Operators are trusted, and have no limits.

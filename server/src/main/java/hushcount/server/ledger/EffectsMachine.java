@@ -1,7 +1,7 @@
 package hushcount.server.ledger;
 
-import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.env.Environment;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
@@ -60,7 +60,7 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
 
- FrozenCatalogues catalogues();
+        FrozenCatalogues catalogues();
 
         /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
@@ -556,11 +556,11 @@ sealed class EffectsMachine implements ShardMachine, ErasableEntries permits Upg
         }
 
         @Override
- public FrozenCatalogues catalogues() {
- return surroundings.catalogues();
-}
+        public FrozenCatalogues catalogues() {
+            return surroundings.catalogues();
+        }
 
- @Override
+        @Override
         public void failed(IOException cause) {
             fail(files, cause);
         }

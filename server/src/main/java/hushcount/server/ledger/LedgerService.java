@@ -1,10 +1,10 @@
 package hushcount.server.ledger;
 
-import hushcount.server.catalogue.LocalFiles;
-import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.state.Ledger;
@@ -66,8 +66,8 @@ public final class LedgerService implements AutoCloseable {
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
- private volatile LocalFiles sharedFiles = _ -> Optional.empty();
- private final FrozenCatalogues catalogues = new FrozenCatalogues(id -> sharedFiles.content(id));
+    private volatile LocalFiles sharedFiles = _ -> Optional.empty();
+    private final FrozenCatalogues catalogues = new FrozenCatalogues(id -> sharedFiles.content(id));
 
     /**
      * Starts at once. The directory must be on the same file system as Raft's, which links to files in it.
@@ -350,11 +350,11 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
- public FrozenCatalogues catalogues() {
- return catalogues;
-}
+        public FrozenCatalogues catalogues() {
+            return catalogues;
+        }
 
- @Override
+        @Override
         public void filesGrew() {
             once.ifPresent(JudgingOnce::filesGrew);
         }

@@ -1,7 +1,7 @@
 package hushcount.server.ledger;
 
-import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.env.Environment;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.RefusalsByTime;
 import hushcount.server.ledger.protocol.Commit;
@@ -41,7 +41,7 @@ final class ShardJudge {
 
         FrozenCatalogues catalogues();
 
- /** The state must be loaded again. */
+        /** The state must be loaded again. */
         void failed(IOException cause);
     }
 
@@ -200,11 +200,11 @@ final class ShardJudge {
         }
 
         @Override
- public FrozenCatalogues catalogues() {
- return owner.catalogues();
-}
+        public FrozenCatalogues catalogues() {
+            return owner.catalogues();
+        }
 
- @Override
+        @Override
         public long randomLong() {
             return env.secureRandom().nextLong();
         }

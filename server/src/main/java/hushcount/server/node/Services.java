@@ -125,7 +125,7 @@ public final class Services implements AutoCloseable {
             counter = running.keep(new CounterService(
                     env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
             files.onArrival(counter::wake);
- ledger.readCataloguesFrom(files);
+            ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
                     env,

@@ -1,8 +1,7 @@
 package hushcount.server.read;
 
-import hushcount.privacy.WatchList;
 import hushcount.env.Environment;
-import hushcount.formats.Minutes;
+import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.catalogue.Scope;
@@ -22,13 +21,13 @@ public final class Access {
     private final Releases releases;
     private final CounterReader counters;
     private final Catalogues catalogues;
- private final LocalFiles files;
+    private final LocalFiles files;
 
     public Access(Environment env, Releases releases, CounterReader counters, LocalFiles files) {
         this.env = env;
         this.releases = releases;
         this.counters = counters;
- this.files = files;
+        this.files = files;
         catalogues = new Catalogues(releases, files);
     }
 
@@ -57,8 +56,6 @@ public final class Access {
                 || grant.where().containsKey("label");
         return new Scope(
                 grant.where(),
-                seesAhead
-                        ? ""
-                        : WatchList.timeOf(releases.view().progress().nextMinute()));
+                seesAhead ? "" : WatchList.timeOf(releases.view().progress().nextMinute()));
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.read;
 
-import java.util.stream.Stream;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The regions, types and so on that there are. Only a listed key makes a value public, so they are those of all listed keys. */
 public final class FieldValues {
@@ -37,7 +37,8 @@ public final class FieldValues {
                 if (key.rule().where().containsKey(field)) {
                     values.addAll(key.rule().where().get(field));
                 } else if (key.fields().contains(field) && key.isPublishedAt(day.minute())) {
-                    List<String> groupBy = Stream.concat(Stream.of(field), key.rule().fromCatalogue().stream()).toList();
+                    List<String> groupBy = Stream.concat(Stream.of(field), key.rule().fromCatalogue().stream())
+                            .toList();
                     Selection all = new Selection(Set.copyOf(key.fields()), Map.of(), "");
                     listings.topGroups(day, null, all, groupBy, Integer.MAX_VALUE)
                             .rows()

@@ -104,12 +104,16 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         Stop stop = new Stop(release, period);
         boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
-        Stream<Reading> readings = isPublished ? StreamSupport.stream(new Pages(release, period, filter), false) : Stream.empty();
+        Stream<Reading> readings =
+                isPublished ? StreamSupport.stream(new Pages(release, period, filter), false) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
         return table(
-                stop, filter, extras, readings,
+                stop,
+                filter,
+                extras,
+                readings,
                 // A download has its room from the start, and a refusal would end its stream.
                 new DetailsRoom(Room.UNLIMITED));
     }
@@ -128,7 +132,7 @@ public final class Listings {
 
     /** The keys that are largest or, with a period, rose most. The counters rank unconfirmed keys too, so it may ask again. */
     private Stream<Reading> ranked(Stop stop, Selection selection, KeyFilter filter, int n) {
- requirePublished(stop, filter);
+        requirePublished(stop, filter);
         if (stop.spans().size() > 1) {
             return rankEveryListed(stop, selection, filter, n);
         }
@@ -148,7 +152,9 @@ public final class Listings {
     }
 
     private static void requirePublished(Stop stop, KeyFilter filter) {
-        stop.release().keys().requirePublished(filter.keyIndex(), stop.spans().getLast().minutes());
+        stop.release()
+                .keys()
+                .requirePublished(filter.keyIndex(), stop.spans().getLast().minutes());
     }
 
     private static boolean isRanked(Reading reading) {
@@ -188,7 +194,10 @@ public final class Listings {
                 .filter(column -> !Catalogue.NAME_COLUMNS.containsKey(column))
                 .toList();
         if (!groupBy.containsAll(shared)) {
-            throw new Refusal(400, "A track can count in several rows of the rollup %s, so group_by must name %s.".formatted(fields, String.join(" and ", shared)));
+            throw new Refusal(
+                    400,
+                    "A track can count in several rows of the rollup %s, so group_by must name %s."
+                            .formatted(fields, String.join(" and ", shared)));
         }
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
@@ -231,7 +240,7 @@ public final class Listings {
 
     /** The keys that are listed and confirmed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
- requirePublished(stop, filter);
+        requirePublished(stop, filter);
         if (stop.spans().size() == 1) {
             return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false)
                     .filter(Listings::isRanked);

@@ -1,13 +1,13 @@
 package hushcount.server.read;
 
-import hushcount.server.read.keys.KeyCompletion;
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Group;
+import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.keys.KeyList;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.keys.Naming;
@@ -41,12 +41,12 @@ public final class LookUps {
     private final CounterReader counters;
     private final Catalogue catalogue;
     private final Details details;
- private final LocalFiles files;
+    private final LocalFiles files;
     private final Room room;
 
     public LookUps(Environment env, CounterReader counters, Catalogue catalogue, LocalFiles files, Room room) {
- this.files = files;
- this.room = room;
+        this.files = files;
+        this.room = room;
         this.catalogue = catalogue;
         details = new Details(catalogue);
         this.env = env;
@@ -56,9 +56,7 @@ public final class LookUps {
     /** With a period, the row has the change over it too. A key that names the catalogue's columns gives its items' sum. */
     public Table one(Release release, @Nullable Period period, Map<String, String> key) {
         List<Stop> stop = List.of(new Stop(release, period));
-        return asksForSum(stop, key)
-                ? many(release, period, KeyListBody.ofSum(key))
-                : rowsOfKey(stop, key);
+        return asksForSum(stop, key) ? many(release, period, KeyListBody.ofSum(key)) : rowsOfKey(stop, key);
     }
 
     /** A row for each key or, if the body names groups, for each group in the order of its first key. */
@@ -157,7 +155,10 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(period.end(), new KeyCompletion(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files), room);
+        KeyList keys = body.keysOf(
+                period.end(),
+                new KeyCompletion(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files),
+                room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
                 new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
@@ -187,7 +188,8 @@ public final class LookUps {
 
     private Table rowsOfKey(List<Stop> stops, Map<String, String> given) {
         KeyCompletion completion = completionAt(stops);
-        Map<String, String> key = completion.withTime(completion.withIds(given, List.of())).orElseThrow(completion::notWatched);
+        Map<String, String> key =
+                completion.withTime(completion.withIds(given, List.of())).orElseThrow(completion::notWatched);
         RowReadings readings =
                 read(stops, List.of(stops.getFirst().release().keys().encode(key)));
         return withDetails(readings.layout().table(Map.of(), readings.all()));

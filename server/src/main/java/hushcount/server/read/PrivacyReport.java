@@ -1,6 +1,5 @@
 package hushcount.server.read;
 
-import hushcount.privacy.RollupRule;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -8,6 +7,7 @@ import hushcount.privacy.Estimation;
 import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RollupRule;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;

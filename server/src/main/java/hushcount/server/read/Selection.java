@@ -1,13 +1,12 @@
 package hushcount.server.read;
 
-import hushcount.server.read.release.Release;
-import hushcount.server.read.keys.KeyCompletion;
-import hushcount.privacy.WatchList;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.view.View;
 import java.util.HashMap;
@@ -48,7 +47,7 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
                         .orElseThrow(() -> day.noKeyWith(filters.keySet()));
         List<String> fields = keys.get(keyIndex).fields();
         day.requireWithinFilter(keyIndex, filters);
- Map<Integer, String> byPosition = new HashMap<>();
+        Map<Integer, String> byPosition = new HashMap<>();
         Map<String, String> wanted = new HashMap<>();
         filters.forEach((name, value) -> {
             if (!fields.contains(name) && !catalogue.describes(name, fields)) {

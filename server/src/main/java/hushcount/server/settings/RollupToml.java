@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@code [[rollups]]} table of a settings file. */
 final class RollupToml {
-    private static final List<String> CATALOGUE_COLUMNS = List.of("title", "artist", "album", "label", "artist_id", "album_id");
-    private static final List<Publishing> PUBLISHING = List.of(Publishing.MINUTELY, Publishing.HOURLY, Publishing.DAILY);
+    private static final List<String> CATALOGUE_COLUMNS =
+            List.of("title", "artist", "album", "label", "artist_id", "album_id");
+    private static final List<Publishing> PUBLISHING =
+            List.of(Publishing.MINUTELY, Publishing.HOURLY, Publishing.DAILY);
 
     private RollupToml() {}
 
@@ -32,9 +34,12 @@ final class RollupToml {
         }
         Map<String, List<String>> where = table.valuesByField("where");
         // The filter's fields become part of the key, so that an album's saves cannot be taken for all of its events.
-        List<String> fields = Stream.concat(named.stream(), where.keySet().stream().filter(field -> !named.contains(field))).toList();
+        List<String> fields = Stream.concat(
+                        named.stream(), where.keySet().stream().filter(field -> !named.contains(field)))
+                .toList();
         Publishing publishing = requireNonNullElse(table.choice("publish", PUBLISHING), Publishing.MINUTELY);
-        RollupRule rule = new RollupRule(table.isOn("from_catalogue") ? columnsAmong(fields, mainKey) : List.of(), where, publishing);
+        RollupRule rule = new RollupRule(
+                table.isOn("from_catalogue") ? columnsAmong(fields, mainKey) : List.of(), where, publishing);
         RollupCaps caps = caps(table, publishing, mainRepeats);
         try {
             return new KeySpec(fields, share, caps, rule);
@@ -49,8 +54,9 @@ final class RollupToml {
                 .filter(field -> CATALOGUE_COLUMNS.contains(field) && !mainKey.contains(field))
                 .toList();
         if (columns.isEmpty()) {
-            throw new IllegalArgumentException("rollups.from_catalogue needs a key with one of the catalogue's columns that the main key lacks, not "
-                    + TomlTable.listOf(fields) + "; the columns are " + String.join(", ", CATALOGUE_COLUMNS));
+            throw new IllegalArgumentException(
+                    "rollups.from_catalogue needs a key with one of the catalogue's columns that the main key lacks, not "
+                            + TomlTable.listOf(fields) + "; the columns are " + String.join(", ", CATALOGUE_COLUMNS));
         }
         return columns;
     }
@@ -74,7 +80,8 @@ final class RollupToml {
         }
         if (!rule.where().isEmpty()) {
             lines.add(rule.where().entrySet().stream()
-                    .map(filter -> Json.MAPPER.writeValueAsString(filter.getKey()) + " = " + TomlTable.listOf(filter.getValue()))
+                    .map(filter -> Json.MAPPER.writeValueAsString(filter.getKey()) + " = "
+                            + TomlTable.listOf(filter.getValue()))
                     .collect(Collectors.joining(", ", "where = { ", " }")));
         }
         if (rollup.standsAlone()) {

@@ -1,10 +1,10 @@
 package hushcount.server.settings;
 
-import java.util.Objects;
-import hushcount.privacy.WatchList;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.WatchList;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +19,13 @@ public record Settings(
         Duration lateness,
         Duration earliness,
         int retentionDays,
-        @Nullable Integer cellSize, WatchList watch) {
+        @Nullable Integer cellSize,
+        WatchList watch) {
     public static final Settings DEFAULT =
             new Settings(Parameters.DEFAULT, Duration.ofHours(1), Duration.ofMinutes(5), 0);
 
     public Settings {
- watch = Objects.requireNonNullElse(watch, WatchList.DEFAULT);
+        watch = Objects.requireNonNullElse(watch, WatchList.DEFAULT);
         if (lateness.isNegative() || lateness.compareTo(Duration.ofDays(1)) > 0) {
             throw new IllegalArgumentException("time.lateness must be between 0 and 24h");
         }

@@ -2,15 +2,13 @@ package hushcount.server.settings;
 
 import static java.util.Objects.requireNonNullElse;
 
-import hushcount.privacy.WatchList;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
-import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
-import hushcount.privacy.RollupCaps;
 import hushcount.privacy.SelfSetting;
+import hushcount.privacy.WatchList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,11 +41,11 @@ public final class SettingsToml {
             "rollups.points",
             "rollups.per_key",
             "rollups.repeats",
-"rollups.from_catalogue",
-"rollups.where",
-"rollups.publish",
-"watch.share",
-"watch.points",
+            "rollups.from_catalogue",
+            "rollups.where",
+            "rollups.publish",
+            "watch.share",
+            "watch.points",
             "retention.days",
             "cluster.cell_size");
 
@@ -57,20 +55,24 @@ public final class SettingsToml {
         TomlTable root = new TomlTable("", tree(toml), NAMES);
         TomlTable time = root.table("time");
         Parameters parameters = parameters(root);
- return new Settings(parameters,
+        return new Settings(
+                parameters,
                 requireNonNullElse(time.duration("lateness"), Settings.DEFAULT.lateness()),
                 requireNonNullElse(time.duration("earliness"), Settings.DEFAULT.earliness()),
                 requireNonNullElse(
                         root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
                         Settings.DEFAULT.retentionDays()),
-                root.table("cluster").positiveInteger("cell_size", Integer.MAX_VALUE), watch(root.table("watch"), parameters));
+                root.table("cluster").positiveInteger("cell_size", Integer.MAX_VALUE),
+                watch(root.table("watch"), parameters));
     }
 
     /** The default gives way where it does not fit, but a watch list that was asked for must. */
     private static WatchList watch(TomlTable table, Parameters parameters) {
         Double share = table.number("share");
         Integer points = table.positiveInteger("points", Caps.MOST_EXACT_POINTS);
-        WatchList watch = new WatchList(requireNonNullElse(share, WatchList.DEFAULT.share()), requireNonNullElse(points, WatchList.DEFAULT.points()));
+        WatchList watch = new WatchList(
+                requireNonNullElse(share, WatchList.DEFAULT.share()),
+                requireNonNullElse(points, WatchList.DEFAULT.points()));
         if ((share != null || points != null) && watch.share() > 0 && !watch.fitsBeside(parameters)) {
             throw new IllegalArgumentException(
                     "watch.share must be under what the rollups leave for the key, and cannot go with seven rollups or with caps.prefer_known_keys");
@@ -140,7 +142,10 @@ public final class SettingsToml {
         lines.add("earliness = \"" + Durations.format(settings.earliness()) + "\"");
         privacy.rollups().forEach(rollup -> lines.addAll(RollupToml.format(rollup)));
         if (!settings.watch().equals(WatchList.DEFAULT)) {
-            lines.addAll(List.of("\n[watch]", "share = " + settings.watch().share(), "points = " + settings.watch().points()));
+            lines.addAll(List.of(
+                    "\n[watch]",
+                    "share = " + settings.watch().share(),
+                    "points = " + settings.watch().points()));
         }
         if (settings.retentionDays() > 0) {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));

@@ -1,15 +1,15 @@
 package hushcount.server.settings;
 
-import java.util.TreeMap;
-import java.util.Map;
 import hushcount.formats.Json;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -115,17 +115,21 @@ final class TomlTable {
 
     /** A table of fields, each with one value or a list of them. It is empty if it is left out. */
     Map<String, List<String>> valuesByField(String name) {
-        String expected = "fields with their values in quotes, such as { type = \"save\" } or { type = [\"play\", \"save\"] }";
+        String expected =
+                "fields with their values in quotes, such as { type = \"save\" } or { type = [\"play\", \"save\"] }";
         if (node.has(name) && !node.get(name).isObject()) {
             throw wrong(name, expected);
         }
         Map<String, List<String>> byField = new TreeMap<>();
         for (Map.Entry<String, JsonNode> field : node.path(name).properties()) {
-            List<JsonNode> values = field.getValue().isArray() ? field.getValue().valueStream().toList() : List.of(field.getValue());
+            List<JsonNode> values =
+                    field.getValue().isArray() ? field.getValue().valueStream().toList() : List.of(field.getValue());
             if (!values.stream().allMatch(JsonNode::isString)) {
                 throw wrong(name, expected);
             }
-            byField.put(field.getKey(), values.stream().map(JsonNode::stringValue).distinct().toList());
+            byField.put(
+                    field.getKey(),
+                    values.stream().map(JsonNode::stringValue).distinct().toList());
         }
         return byField;
     }

@@ -122,15 +122,19 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     /** The ids of the files that every node needs: the known keys of days that may yet be counted, and the catalogue. */
     public List<String> sharedFiles() {
-        return Stream.concat(filesOfPlans(), Stream.ofNullable(schedule.catalogue()).map(StoredCatalogue::file))
-                .distinct().toList();
+        return Stream.concat(
+                        filesOfPlans(), Stream.ofNullable(schedule.catalogue()).map(StoredCatalogue::file))
+                .distinct()
+                .toList();
     }
 
     /** The known keys and frozen catalogues of the days that are still being counted. */
     public Stream<String> filesOfPlans() {
         return schedule.days().reversed().stream()
                 .takeWhile(day -> mayBeCounted(day.number()))
-                .flatMap(day -> Stream.concat(Stream.ofNullable(day.plan().knownKeys()), Stream.ofNullable(day.plan().catalogue())));
+                .flatMap(day -> Stream.concat(
+                        Stream.ofNullable(day.plan().knownKeys()),
+                        Stream.ofNullable(day.plan().catalogue())));
     }
 
     /** False once the counters hold all of a day durably, so that a copy which lacks it must take it from them. */

@@ -76,7 +76,15 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2020-03-06T05:00Z", "2020-03-06T05:00:30.000Z", "2020-03-06 00:00:00-05", "2020-03-06T14:00:00+0900", "2020-03-05T23:00-06:00", "2020-03-06 05:00:00 UTC"})
+    @ValueSource(
+            strings = {
+                "2020-03-06T05:00Z",
+                "2020-03-06T05:00:30.000Z",
+                "2020-03-06 00:00:00-05",
+                "2020-03-06T14:00:00+0900",
+                "2020-03-05T23:00-06:00",
+                "2020-03-06 05:00:00 UTC"
+            })
     void aTimeOfReleaseIsKeptInUtc(String cell) throws Exception {
         store("", "track,released\nhit," + cell);
 

@@ -2,7 +2,6 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
@@ -19,6 +18,7 @@ import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,7 +100,12 @@ class LargeReadTest extends WithStagedNode {
 
     private Table lookUpHit() {
         Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
-        return new LookUps(Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), _ -> Optional.empty(), room)
+        return new LookUps(
+                        Environment.SYSTEM,
+                        node.counters,
+                        new Catalogues(releases, node.catalogue).current(),
+                        _ -> Optional.empty(),
+                        room)
                 .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }
 

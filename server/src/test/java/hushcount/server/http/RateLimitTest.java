@@ -2,7 +2,6 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Grant;
@@ -19,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The limits are wired in. {@link TokenLimitsTest} has their arithmetic. */

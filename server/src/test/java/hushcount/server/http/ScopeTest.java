@@ -257,7 +257,8 @@ class ScopeTest extends WithStagedNode {
     @Test
     void aGrantMustBeAnAnalystsAndNameWhatKeysCanHave() throws Exception {
         Map<String, String> refusals = Map.of(
-                "'analyst','grant':{'where':{'lable':['Harbour']}}", "only these names: album, album_id, artist, artist_id, label, region",
+                "'analyst','grant':{'where':{'lable':['Harbour']}}",
+                        "only these names: album, album_id, artist, artist_id, label, region",
                 "'analyst','grant':{'where':{'label':[]}}", "needs a value",
                 "'analyst','grant':{'were':{'label':['Harbour']}}", "is unknown",
                 "'operator','grant':{'where':{'label':['Harbour']}}", "only an analyst's");

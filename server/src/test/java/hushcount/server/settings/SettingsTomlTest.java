@@ -160,7 +160,8 @@ class SettingsTomlTest {
 
     @Test
     void tidewellsExampleAsksEventsForNoneOfTheCataloguesColumnsAndReadsBack() throws IOException {
-        Settings settings = SettingsToml.parse(Files.readString(Path.of("../examples/tidewell.toml")).replace("points = 16", "points = 12"));
+        Settings settings = SettingsToml.parse(
+                Files.readString(Path.of("../examples/tidewell.toml")).replace("points = 16", "points = 12"));
 
         assertThat(settings.privacy().fields()).containsExactly("track", "region", "type");
         assertThat(settings.privacy().rollups().get(1).fields()).containsExactly("album", "type");

@@ -32,7 +32,13 @@ public final class CataloguePlanner {
     public record Frozen(int day, Catalogue catalogue, boolean hasReleases) {
         public static Frozen of(int day, Catalogue catalogue) {
             int earliest = Minutes.firstOf(day) - WatchList.MINUTES + 1;
-            return new Frozen(day, catalogue, catalogue.itemsReleasedAt(earliest, Minutes.lastOf(day)).findAny().isPresent());
+            return new Frozen(
+                    day,
+                    catalogue,
+                    catalogue
+                            .itemsReleasedAt(earliest, Minutes.lastOf(day))
+                            .findAny()
+                            .isPresent());
         }
 
         /**
@@ -41,14 +47,22 @@ public final class CataloguePlanner {
          */
         public Parameters applyTo(Parameters settings, WatchList watch) {
             boolean describesEvents = settings.keys().stream()
-                    .anyMatch(key -> key.rule().fromCatalogue().isEmpty() && key.fields().contains(catalogue.field()));
+                    .anyMatch(key ->
+                            key.rule().fromCatalogue().isEmpty() && key.fields().contains(catalogue.field()));
             List<KeySpec> rollups = new ArrayList<>();
             for (KeySpec rollup : settings.rollups()) {
                 List<String> needed = rollup.rule().fromCatalogue();
                 if (needed.isEmpty() || (describesEvents && catalogue.columns().containsAll(needed))) {
-                    rollups.add(withIds(rollup, Stream.concat(settings.keys().stream(), rollups.stream()).toList()));
+                    rollups.add(withIds(
+                            rollup,
+                            Stream.concat(settings.keys().stream(), rollups.stream())
+                                    .toList()));
                 } else {
-                    LOG.warn("{} has no rollup {}: no catalogue with the columns {} was at hand when its plan was frozen", Minutes.formatDay(day), rollup.fields(), needed);
+                    LOG.warn(
+                            "{} has no rollup {}: no catalogue with the columns {} was at hand when its plan was frozen",
+                            Minutes.formatDay(day),
+                            rollup.fields(),
+                            needed);
                 }
             }
             Parameters fitted = settings.tryRollups(rollups).orElse(settings);
@@ -58,7 +72,9 @@ public final class CataloguePlanner {
         private Parameters withWatchList(Parameters others, WatchList watch) {
             Parameters watching = watch.addTo(others, catalogue.field());
             if (watch.share() > 0 && watching.equals(others)) {
-                LOG.warn("The releases of {} are not watched, since the settings leave no room for the watch list", Minutes.formatDay(day));
+                LOG.warn(
+                        "The releases of {} are not watched, since the settings leave no room for the watch list",
+                        Minutes.formatDay(day));
             }
             return watching;
         }
@@ -67,14 +83,19 @@ public final class CataloguePlanner {
         private KeySpec withIds(KeySpec rollup, List<KeySpec> taken) {
             RollupRule rule = rollup.rule();
             List<String> ids = catalogue.columns().stream()
-                    .filter(column -> !rollup.fields().contains(column) && rule.fromCatalogue().contains(Catalogue.NAME_COLUMNS.getOrDefault(column, "")))
+                    .filter(column -> !rollup.fields().contains(column)
+                            && rule.fromCatalogue().contains(Catalogue.NAME_COLUMNS.getOrDefault(column, "")))
                     .toList();
-            List<String> fields = Stream.concat(rollup.fields().stream(), ids.stream()).toList();
-            if (fields.size() > KeySpec.MAX_FIELDS || taken.stream().anyMatch(key -> Set.copyOf(key.fields()).equals(Set.copyOf(fields)))) {
+            List<String> fields =
+                    Stream.concat(rollup.fields().stream(), ids.stream()).toList();
+            if (fields.size() > KeySpec.MAX_FIELDS
+                    || taken.stream().anyMatch(key -> Set.copyOf(key.fields()).equals(Set.copyOf(fields)))) {
                 return rollup;
             }
-            List<String> columns = Stream.concat(rule.fromCatalogue().stream(), ids.stream()).toList();
-            return new KeySpec(fields, rollup.share(), rollup.caps(), new RollupRule(columns, rule.where(), rule.publishing()));
+            List<String> columns =
+                    Stream.concat(rule.fromCatalogue().stream(), ids.stream()).toList();
+            return new KeySpec(
+                    fields, rollup.share(), rollup.caps(), new RollupRule(columns, rule.where(), rule.publishing()));
         }
     }
 
@@ -90,7 +111,10 @@ public final class CataloguePlanner {
     public Optional<Frozen> next(ControllerState state, long nowMillis) {
         int day = Calendar.firstUnfrozenDay(state);
         var _ = patience.await(state, day - 1);
-        return read(state, day).or(() -> patience.timesSpent(state, nowMillis) == 0 ? Optional.empty() : Optional.of(new Frozen(day, Catalogue.EMPTY, false)));
+        return read(state, day)
+                .or(() -> patience.timesSpent(state, nowMillis) == 0
+                        ? Optional.empty()
+                        : Optional.of(new Frozen(day, Catalogue.EMPTY, false)));
     }
 
     private Optional<Frozen> read(ControllerState state, int day) {

@@ -1,12 +1,12 @@
 package hushcount.server.control.plan;
 
-import hushcount.server.catalogue.LocalFiles;
-import hushcount.privacy.Publishing;
 import hushcount.env.Environment;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.plan.KnownKeysPlanner.Choice;
 import hushcount.server.control.quorum.Quorum;
@@ -20,9 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -56,10 +54,10 @@ public final class KnownKeysDrafter {
     }
 
     public LocalFiles files() {
- return files;
-}
+        return files;
+    }
 
- /** On the controller's thread. It stops the draft before, and begins once that has let go. Cancelling stops it too. */
+    /** On the controller's thread. It stops the draft before, and begins once that has let go. Cancelling stops it too. */
     CompletableFuture<Choice> draft(View view, Parameters parameters, int day, View.Standing before) {
         CompletableFuture<Choice> result = new CompletableFuture<>();
         newest.cancel(false);
@@ -117,8 +115,9 @@ public final class KnownKeysDrafter {
                     parameters, fits ? catalogue.field() : parameters.fields().getFirst());
             if (before instanceof View.Published published) {
                 IntStream.range(0, published.day().plan().calibration().floors().size())
-                        .filter(keyIndex -> published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
-.forEach(keyIndex -> readListed(published, keyIndex, known));
+                        .filter(keyIndex ->
+                                published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
+                        .forEach(keyIndex -> readListed(published, keyIndex, known));
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)

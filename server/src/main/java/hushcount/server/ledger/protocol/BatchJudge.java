@@ -2,7 +2,6 @@ package hushcount.server.ledger.protocol;
 
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
-import hushcount.server.ledger.state.RollupKeys;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
@@ -15,6 +14,7 @@ import hushcount.server.ledger.state.BlockKeys;
 import hushcount.server.ledger.state.BlockRows;
 import hushcount.server.ledger.state.CompiledDayRules;
 import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.RollupKeys;
 import hushcount.server.ledger.state.Standing;
 import hushcount.wire.EventBatch;
 import hushcount.wire.EventColumns;
@@ -30,7 +30,13 @@ import org.jspecify.annotations.Nullable;
 /** Gives a batch's events their verdicts, one by one, and writes their effects and rows into the epoch's draft. */
 final class BatchJudge {
     /** A day that events can count in. */
-    private record Book(DayRules rules, CompiledDayRules keys, RollupKeys rollups, FieldHasher fields, SlotJudge judge, int effectSize) {}
+    private record Book(
+            DayRules rules,
+            CompiledDayRules keys,
+            RollupKeys rollups,
+            FieldHasher fields,
+            SlotJudge judge,
+            int effectSize) {}
 
     /** A day whose ids are remembered, and the slot that each event of the block has in it. */
     private static final class Kept {
@@ -127,20 +133,25 @@ final class BatchJudge {
                 int effectSize = EffectLayout.of(rules.calibration()).size();
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
-                        rules, new CompiledDayRules(rules), new RollupKeys(rules, keys, host.catalogues(), CAPACITY), fields, new SlotJudge(rules.calibration()), effectSize));
+                        rules,
+                        new CompiledDayRules(rules),
+                        new RollupKeys(rules, keys, host.catalogues(), CAPACITY),
+                        fields,
+                        new SlotJudge(rules.calibration()),
+                        effectSize));
             }
         }
         for (Book book : books) {
- book.keys.turnTo(batch);
- book.rollups.turnTo(batch.fields());
-}
+            book.keys.turnTo(batch);
+            book.rollups.turnTo(batch.fields());
+        }
     }
 
     private void prepareBlock(Book today) {
         boolean hasKeys = today.keys.hasAllFields();
         if (hasKeys) {
             keys.make(today.keys);
- today.rollups.make(0, events.size());
+            today.rollups.make(0, events.size());
             keys.hashFields(today.keys, today.fields, 0, events.size(), keyHashes);
         }
         for (Kept day : kept) {
@@ -163,7 +174,7 @@ final class BatchJudge {
         int minute = now.minuteFor(millis);
         Slot slot = null;
         boolean wasTallied = false;
- boolean isResend = false;
+        boolean isResend = false;
         for (Kept day : kept) {
             int mark = markIn(day, event, numberInPass, pass, draft);
             if (IdIndex.isCounted(mark)) {
@@ -171,7 +182,7 @@ final class BatchJudge {
                 return Verdict.DUPLICATE;
             }
             isResend |= mark != Effects.NO_MARK;
- if (day.slots.day == Minutes.day(minute)) {
+            if (day.slots.day == Minutes.day(minute)) {
                 slot = day.slotOfEvent[event];
                 wasTallied = mark != Effects.NO_MARK;
             }
@@ -189,10 +200,12 @@ final class BatchJudge {
         }
         if (book.rules.day() != today.rules.day()) {
             keys.makeAnew(book.keys, event);
- book.rollups.make(event, event + 1);
+            book.rollups.make(event, event + 1);
             keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
         }
-        return book.rollups.lacksCatalogueFor(event) ? Verdict.RETRY : charge(event, slot, book, minute, wasTallied, isResend, draft);
+        return book.rollups.lacksCatalogueFor(event)
+                ? Verdict.RETRY
+                : charge(event, slot, book, minute, wasTallied, isResend, draft);
     }
 
     private int markIn(Kept day, int event, int numberInPass, Pass pass, Draft draft) {
@@ -206,13 +219,14 @@ final class BatchJudge {
                 pass.markOf(day.slots.day, numberInPass, hash, tag, id), draft.markOf(day.slots.day, hash, tag, id));
     }
 
-    private Verdict charge(int event, Slot slot, Book book, int minute, boolean wasTallied, boolean isResend, Draft draft) {
+    private Verdict charge(
+            int event, Slot slot, Book book, int minute, boolean wasTallied, boolean isResend, Draft draft) {
         Draft.Day into = draft.partFor(minute, book.effectSize);
         int minuteOfDay = Minutes.ofDay(minute);
         part = into;
         rows.turnTo(event);
- int ownMinute = Minutes.of(events.timesMillis[event]);
- book.judge.offerTo(book.rollups.offered(event, 0, ownMinute, minute), isResend);
+        int ownMinute = Minutes.of(events.timesMillis[event]);
+        book.judge.offerTo(book.rollups.offered(event, 0, ownMinute, minute), isResend);
         Verdict verdict = book.judge.judge(
                 slot,
                 events,
@@ -231,7 +245,8 @@ final class BatchJudge {
             book.rollups.makeTurn(event, turn);
             keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
             book.judge.offerTo(book.rollups.offered(event, turn, ownMinute, minute), isResend);
-            book.judge.judgeFurtherKeys(slot, events, event, keyHashes, minuteOfDay, verdict == Verdict.COUNTED, into.effects);
+            book.judge.judgeFurtherKeys(
+                    slot, events, event, keyHashes, minuteOfDay, verdict == Verdict.COUNTED, into.effects);
             rows.addAlone(book.keys, minute, event, book.judge.countedKeys());
         }
         return verdict;

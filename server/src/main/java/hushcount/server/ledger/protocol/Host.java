@@ -1,9 +1,9 @@
 package hushcount.server.ledger.protocol;
 
-import java.util.Optional;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.wire.EventColumns;
 import java.io.IOException;
+import java.util.Optional;
 
 /** What {@link Judging} needs of its node. It calls these on the judging thread, and none may call back at once.
  * Only {@link #findOlderIds} may wait for a disk, in the first hour after an upgrade's midnight, and a catalogue's page that is not cached. */

@@ -1,10 +1,10 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Timetable;
-import hushcount.privacy.Publishing;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Timetable;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
@@ -49,11 +49,11 @@ final class RowChecker {
             }
             int count = readBlock(in);
             hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
-int minuteOfDay = Minutes.ofDay(minute);
- requireWatched(part, calibration, minuteOfDay, count);
+            int minuteOfDay = Minutes.ofDay(minute);
+            requireWatched(part, calibration, minuteOfDay, count);
             for (int row = 0; row < count && !isErased; row++) {
                 match.takeRow(starts[row], starts[row] + lengths[row], hashes[row], minuteOfDay);
-}
+            }
             outflow.addAll(minute, hashes, rows.bytes(), starts, lengths, IN_ORDER, count);
         }
         if (!isErased) {
@@ -69,7 +69,9 @@ int minuteOfDay = Minutes.ofDay(minute);
         }
         byte[] rows = part.rows().bytes();
         for (int row = 0; row < count; row++) {
-            Timetable own = KeyCodec.keyIndex(rows, starts[row]) == last ? calibration.timetable(part.day(), rows, starts[row], lengths[row]) : null;
+            Timetable own = KeyCodec.keyIndex(rows, starts[row]) == last
+                    ? calibration.timetable(part.day(), rows, starts[row], lengths[row])
+                    : null;
             if (own != null && !own.covers(minuteOfDay)) {
                 throw new MismatchException("a row of the watch list lies outside its release's minutes");
             }

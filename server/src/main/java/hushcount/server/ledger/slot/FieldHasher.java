@@ -21,7 +21,10 @@ public final class FieldHasher {
 
     /** All copies of a shard must use the same salt all day. */
     public FieldHasher(Parameters day, long salt) {
-        List<String> fields = day.keys().stream().flatMap(key -> key.fields().stream()).distinct().toList();
+        List<String> fields = day.keys().stream()
+                .flatMap(key -> key.fields().stream())
+                .distinct()
+                .toList();
         seeds = day.keys().stream()
                 .map(key -> key.fields().stream()
                         .mapToLong(field -> Hashing.mix(salt, fields.indexOf(field)))

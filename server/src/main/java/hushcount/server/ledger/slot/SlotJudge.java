@@ -151,20 +151,33 @@ public final class SlotJudge {
      * @param wasCounted whether the main key took the event
      */
     public void judgeFurtherKeys(
-            Slot slot, EventColumns events, int event, long[][] keyHashes, int minuteOfDay, boolean wasCounted, ByteWriter effects) {
+            Slot slot,
+            EventColumns events,
+            int event,
+            long[][] keyHashes,
+            int minuteOfDay,
+            boolean wasCounted,
+            ByteWriter effects) {
         int listener = turnTo(slot, events, event, keyHashes, minuteOfDay);
         int rollups = wasCounted ? admission.offered : admission.offered & admission.standingAlone;
         readRollups(slot.region(), listener, rollups, minuteOfDay);
         countedKeys = admission.countOn(rollups, minuteOfDay, events.fingerprints[event]);
         if (countedKeys != 0) {
-            record(slot, listener, events.listenerHashes[event], events.listenerTags[event], events.fingerprints[event], effects);
+            record(
+                    slot,
+                    listener,
+                    events.listenerHashes[event],
+                    events.listenerTags[event],
+                    events.fingerprints[event],
+                    effects);
         }
     }
 
     /** Loads the event's plays and its listener's cap states, and returns the listener's number. */
     private int turnTo(Slot slot, EventColumns events, int event, long[][] keyHashes, int minuteOfDay) {
         Region region = slot.region();
-        int listener = Listeners.find(region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guesses[event]);
+        int listener = Listeners.find(
+                region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guesses[event]);
         if (listener != Listeners.ABSENT) {
             slot.makeSearchable();
         }

@@ -92,7 +92,8 @@ public final class BlockKeys {
 
     void endKey(int key, int event) {
         lengths[key][event] = bytes.size() - starts[key][event];
-        hashes[key][event] = SipHash.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
+        hashes[key][event] =
+                SipHash.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
     }
 
     private void useValues(int size) {

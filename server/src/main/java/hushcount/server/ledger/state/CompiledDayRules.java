@@ -47,8 +47,10 @@ public final class CompiledDayRules {
             runs = keys.stream()
                     .filter(_ ->
                             fields.containsAll(rules.calibration().parameters().fields()))
-                    .map(key -> runsOf(
-                            key.fields().stream().filter(_ -> key.rule().fromCatalogue().isEmpty()).mapToInt(fields::indexOf).toArray()))
+                    .map(key -> runsOf(key.fields().stream()
+                            .filter(_ -> key.rule().fromCatalogue().isEmpty())
+                            .mapToInt(fields::indexOf)
+                            .toArray()))
                     .toArray(int[][]::new);
             mainKeyIsAllValues = fields.equals(keys.getFirst().fields());
         }

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.state;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -13,6 +12,7 @@ import hushcount.wire.ByteWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a ledger knows of a day: its plan without the secret.
@@ -28,8 +28,15 @@ public record DayRules(
         long latenessMillis,
         long earlinessMillis,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean reachesBack, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String catalogue) {
-    public DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis, int counterShards, boolean reachesBack) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean reachesBack,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String catalogue) {
+    public DayRules(
+            int day,
+            Calibration calibration,
+            long latenessMillis,
+            long earlinessMillis,
+            int counterShards,
+            boolean reachesBack) {
         this(day, calibration, latenessMillis, earlinessMillis, counterShards, reachesBack, null);
     }
 
@@ -47,7 +54,8 @@ public record DayRules(
                 day.lateness().toMillis(),
                 day.earliness().toMillis(),
                 day.counterShards(),
-                idsAreKept, day.plan().catalogue());
+                idsAreKept,
+                day.plan().catalogue());
     }
 
     /** Slots cannot hold a day of the first cap rule, whose rollups share the main key's points. */
@@ -58,8 +66,8 @@ public record DayRules(
     /** Whether these logged rules are the controller's. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
-        return planned.equals(
-                new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack, catalogue));
+        return planned.equals(new DayRules(
+                day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack, catalogue));
     }
 
     public static void writeAll(Collection<DayRules> days, ByteWriter out) {

@@ -86,7 +86,11 @@ public final class RollupKeys {
                     return new Field(
                             fromCatalogue,
                             (fromCatalogue ? rule.fromCatalogue() : batchFields).indexOf(name),
-                            allowed == null ? null : allowed.stream().map(value -> KeyCodec.encode(0, List.of(value))).toArray(byte[][]::new));
+                            allowed == null
+                                    ? null
+                                    : allowed.stream()
+                                            .map(value -> KeyCodec.encode(0, List.of(value)))
+                                            .toArray(byte[][]::new));
                 })
                 .toArray(Field[]::new);
         return new Rollup(keyIndex, !rule.fromCatalogue().isEmpty(), rule.publishing() == Publishing.WATCHED, fields);
@@ -102,7 +106,10 @@ public final class RollupKeys {
 
     private Credits.@Nullable OfItem lookUp(int event) {
         try {
-            return credits == null ? null : credits.of(keys.array(), keys.valueOffset(event, itemPlace), keys.valueOffset(event, itemPlace + 1));
+            return credits == null
+                    ? null
+                    : credits.of(
+                            keys.array(), keys.valueOffset(event, itemPlace), keys.valueOffset(event, itemPlace + 1));
         } catch (CheckedFile.UnreadableException beingReplaced) {
             return null;
         }
@@ -177,7 +184,9 @@ public final class RollupKeys {
     }
 
     private byte[] bytesOf(Field field, Rollup rollup, int event, int turn) {
-        return field.fromCatalogue ? Objects.requireNonNull(creditsOfEvent[event]).parts()[rollup.keyIndex][turn] : keys.array();
+        return field.fromCatalogue
+                ? Objects.requireNonNull(creditsOfEvent[event]).parts()[rollup.keyIndex][turn]
+                : keys.array();
     }
 
     private int offsetOf(Field field, byte[] bytes, int event) {

@@ -1,16 +1,16 @@
 package hushcount.server.read.figure;
 
-import hushcount.server.read.release.DayKeys;
-import hushcount.privacy.Timetable;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
+import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,8 +48,8 @@ public final class DayFigures {
         this.keys = keys;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         Parameters parameters = release.parameters();
- DayKeys day = release.keys();
- keys.forEach(key -> day.requireCounted(key, minutes));
+        DayKeys day = release.keys();
+        keys.forEach(key -> day.requireCounted(key, minutes));
         PreferredKeys.Filter preferences = release.calibration().preferences();
         estimators = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
@@ -118,7 +118,9 @@ public final class DayFigures {
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
         return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
-                !hasEstimate(key) ? null : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
+                !hasEstimate(key)
+                        ? null
+                        : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
     }
 
     private boolean hasEstimate(int key) {
@@ -130,7 +132,8 @@ public final class DayFigures {
         byte[] encoded = keys.get(key);
         Timetable own = release.calibration().timetable(Minutes.day(midnight), encoded, 0, encoded.length);
         if (own != null) {
-            return release.calibration().scale(KeyCodec.keyIndex(encoded, 0)) * own.stddevOfChange(since == minute ? -1 : since - midnight, minute - midnight);
+            return release.calibration().scale(KeyCodec.keyIndex(encoded, 0))
+                    * own.stddevOfChange(since == minute ? -1 : since - midnight, minute - midnight);
         }
         return stddevs.computeIfAbsent(
                 new Noise(KeyCodec.keyIndex(keys.get(key), 0), since - midnight, minute - midnight),

@@ -37,7 +37,8 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
                 : Optional.of(WatchList.timeOf(WatchList.minuteOf(value)
                         .orElseThrow(() -> new Refusal(
                                 400,
-                                WatchList.FIELD + " must be \"release\", or a time of release such as 2026-03-06T05:00Z."))));
+                                WatchList.FIELD
+                                        + " must be \"release\", or a time of release such as 2026-03-06T05:00Z."))));
     }
 
     /**
@@ -50,10 +51,13 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
             return key;
         }
         Set<String> names = new HashSet<>(key.keySet());
-        names.removeIf(name -> labels.contains(name) && !naming.fields().contains(name) && !catalogue.columns().contains(name));
+        names.removeIf(name -> labels.contains(name)
+                && !naming.fields().contains(name)
+                && !catalogue.columns().contains(name));
         return last.keys()
                 .namedBy(names)
-                .filter(rollup -> !names.containsAll(rollup.fields()) && naming.rollups().contains(Set.copyOf(rollup.fields())))
+                .filter(rollup ->
+                        !names.containsAll(rollup.fields()) && naming.rollups().contains(Set.copyOf(rollup.fields())))
                 .map(rollup -> withIds(key, rollup))
                 .orElse(key);
     }
@@ -71,7 +75,10 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
                 .limit(MOST_NAMED_CHOICES)
                 .toList();
         if (choices.size() > 1) {
-            throw new Refusal(400, "%s is more than one key of the rollup %s. Give one in full: %s.".formatted(wanted, rollup.fields(), choices));
+            throw new Refusal(
+                    400,
+                    "%s is more than one key of the rollup %s. Give one in full: %s."
+                            .formatted(wanted, rollup.fields(), choices));
         }
         Map<String, String> whole = new HashMap<>(key);
         choices.forEach(whole::putAll);
@@ -93,12 +100,15 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
         if (last.keys().specs().getLast().rule().publishing() != Publishing.WATCHED) {
             return Optional.empty();
         }
-        String track = key.get(last.keyFields().get(last.keys().keyIndex(key.keySet())).getFirst());
-        return timeIn(given).or(() -> timeOfRelease(Objects.requireNonNull(track))).map(time -> {
-            Map<String, String> whole = new HashMap<>(key);
-            whole.put(WatchList.FIELD, time);
-            return whole;
-        });
+        String track =
+                key.get(last.keyFields().get(last.keys().keyIndex(key.keySet())).getFirst());
+        return timeIn(given)
+                .or(() -> timeOfRelease(Objects.requireNonNull(track)))
+                .map(time -> {
+                    Map<String, String> whole = new HashMap<>(key);
+                    whole.put(WatchList.FIELD, time);
+                    return whole;
+                });
     }
 
     /** A time that is still to come is under the embargo, and so is not told. */

@@ -40,7 +40,7 @@ public final class KeyList {
     private final Catalogue catalogue;
     private final Details details;
     private final Naming naming;
- private final KeyCompletion completion;
+    private final KeyCompletion completion;
     private final List<String> groupBy;
     private final List<byte[]> encoded = new ArrayList<>();
     /** By key. */
@@ -53,7 +53,7 @@ public final class KeyList {
     /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
     private int named;
 
- private int unwatched;
+    private int unwatched;
 
     /** The keys that the request gives themselves, rather than by their details. */
     private final BitSet spelledOut = new BitSet();
@@ -67,7 +67,7 @@ public final class KeyList {
         this.room = room;
         this.release = release;
         this.completion = completion;
- catalogue = completion.catalogue();
+        catalogue = completion.catalogue();
         this.groupBy = groupBy;
         details = new Details(catalogue);
         naming = completion.naming();
@@ -130,7 +130,9 @@ public final class KeyList {
         positions.clear();
         byLabels.clear();
         memberships.clear();
-        overlaps = mayOverlap() ? newOverlaps().existAmong(encoded.stream()) : newOverlaps().shareAnItem(encoded);
+        overlaps = mayOverlap()
+                ? newOverlaps().existAmong(encoded.stream())
+                : newOverlaps().shareAnItem(encoded);
         if (overlaps) {
             Overlaps inGroups = newOverlaps();
             groups.stream()
@@ -203,11 +205,15 @@ public final class KeyList {
         Map<String, String> values = new HashMap<>(given);
         values.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
         // An album's earlier single is not watched with it, and is left out of its sum.
-        completion.withTime(values).ifPresentOrElse(whole -> addWhole(given, whole, fields, wanted), () -> KeyListBody.requireRoom(++unwatched));
+        completion
+                .withTime(values)
+                .ifPresentOrElse(
+                        whole -> addWhole(given, whole, fields, wanted), () -> KeyListBody.requireRoom(++unwatched));
     }
 
     /** @param values the key's fields, without the labels that {@code given} has too */
-    private void addWhole(Map<String, String> given, Map<String, String> values, Set<String> fields, Map<String, String> wanted) {
+    private void addWhole(
+            Map<String, String> given, Map<String, String> values, Set<String> fields, Map<String, String> wanted) {
         for (String name : groupBy) {
             if (catalogue.describes(name, fields)
                     && details.joins(given.getOrDefault(catalogue.field(), ""), name, given.getOrDefault(name, ""))) {
@@ -224,7 +230,8 @@ public final class KeyList {
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
         namesColumns |= !wanted.isEmpty() || !Collections.disjoint(values.keySet(), catalogue.columns());
-        byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex), values);
+        byte[] key =
+                release.keys().encode(keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex), values);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
         int position = earlier == null ? encoded.size() : earlier;
         if (earlier == null) {

@@ -2,7 +2,6 @@ package hushcount.server.read.keys;
 
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
-import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.wire.EventRules;
@@ -44,7 +43,7 @@ public final class KeyListBody {
     private final Map<String, String> options = new HashMap<>();
     private @Nullable List<String> groupBy;
     private int size;
- private Set<String> namesOfFirstKey = Set.of();
+    private Set<String> namesOfFirstKey = Set.of();
     private boolean fromQuery;
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 

@@ -1,18 +1,18 @@
 package hushcount.server.read.keys;
 
-import java.util.Arrays;
-import java.util.stream.Stream;
-import hushcount.privacy.WatchList;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tells whether a name such as {@code artist} is a rollup's field or the catalogue's column. It is the field in a key that
@@ -36,24 +36,28 @@ public record Naming(Set<String> fields, Set<Set<String>> rollups) {
         catalogue.columns().forEach(fields::remove);
         fields.addAll(last.keys().specs().getFirst().fields());
         Set<Set<String>> rollups = keysOf(last);
- if (rollups.stream().anyMatch(rollup -> rollup.contains(WatchList.FIELD))) {
- fields.add(WatchList.FIELD);
-}
+        if (rollups.stream().anyMatch(rollup -> rollup.contains(WatchList.FIELD))) {
+            fields.add(WatchList.FIELD);
+        }
         rollups.removeIf(fields::containsAll);
         days.forEach(day -> rollups.retainAll(keysOf(day)));
-        rollups.removeIf(rollup -> last.keys().has(itemFieldsOf(rollup, fields, catalogue)) && !isPublishedAt(stops, rollup));
+        rollups.removeIf(
+                rollup -> last.keys().has(itemFieldsOf(rollup, fields, catalogue)) && !isPublishedAt(stops, rollup));
         return new Naming(fields, rollups);
     }
 
     private static Set<String> itemFieldsOf(Set<String> rollup, Set<String> fields, Catalogue catalogue) {
-        return Stream.concat(rollup.stream().filter(fields::contains), Stream.of(catalogue.field())).collect(Collectors.toSet());
+        return Stream.concat(rollup.stream().filter(fields::contains), Stream.of(catalogue.field()))
+                .collect(Collectors.toSet());
     }
 
     /** Between an hourly or daily rollup's releases, its items stand in for it. */
     private static boolean isPublishedAt(List<Stop> stops, Set<String> rollup) {
         return stops.stream().flatMap(stop -> stop.spans().stream()).allMatch(span -> {
             int keyIndex = span.end().parameters().indexOfKey(rollup);
-            return keyIndex < 0 || Arrays.stream(span.minutes()).allMatch(span.end().keys().specs().get(keyIndex)::isPublishedAt);
+            return keyIndex < 0
+                    || Arrays.stream(span.minutes())
+                            .allMatch(span.end().keys().specs().get(keyIndex)::isPublishedAt);
         });
     }
 

@@ -1,9 +1,7 @@
 package hushcount.server.read.keys;
 
-import hushcount.privacy.WatchList;
-import java.util.TreeMap;
-import java.util.Iterator;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Room;
@@ -11,9 +9,11 @@ import hushcount.server.read.row.Details;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -120,9 +120,9 @@ final class Overlaps {
 
     private Stream<Map<String, String>> partsOf(Map<String, String> key) {
         if (key.containsKey(catalogue.field())) {
- return Stream.of(key);
-}
- Map<String, String> wanted = new HashMap<>(key);
+            return Stream.of(key);
+        }
+        Map<String, String> wanted = new HashMap<>(key);
         wanted.keySet().retainAll(catalogue.columns());
         return (wanted.isEmpty() ? Stream.<String>empty() : catalogue.itemsWith(wanted)).map(item -> {
             itemsSearched++;

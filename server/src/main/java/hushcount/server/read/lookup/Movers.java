@@ -156,10 +156,11 @@ public final class Movers {
     }
 
     /** Periods that meet in one day share that day's noise. Keys with trees of their own get the correlation that widens the interval most. */
- private double correlation(Readings readings) {
+    private double correlation(Readings readings) {
         double shared = earlier.spans().getLast().covariance(later.spans().getFirst());
-        boolean hasOwnTrees = readings.keyIndexes().stream().anyMatch(index -> later.end().keys().specs().get(index).standsAlone());
- return hasOwnTrees && shared != 0 ? -1 : shared / Math.sqrt(variance(earlier) * variance(later));
+        boolean hasOwnTrees = readings.keyIndexes().stream()
+                .anyMatch(index -> later.end().keys().specs().get(index).standsAlone());
+        return hasOwnTrees && shared != 0 ? -1 : shared / Math.sqrt(variance(earlier) * variance(later));
     }
 
     private static double variance(Period period) {

@@ -1,7 +1,5 @@
 package hushcount.server.read.release;
 
-import java.util.Locale;
-import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
@@ -13,8 +11,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -52,7 +52,9 @@ public record DayKeys(Day day) {
     }
 
     private static Set<String> withoutIds(Collection<String> fields) {
-        return fields.stream().map(field -> Catalogue.NAME_COLUMNS.getOrDefault(field, field)).collect(Collectors.toSet());
+        return fields.stream()
+                .map(field -> Catalogue.NAME_COLUMNS.getOrDefault(field, field))
+                .collect(Collectors.toSet());
     }
 
     /** Refuses a key that has no value in one of these minutes, or whose events its rollup's filter leaves out. */

@@ -1,14 +1,14 @@
 package hushcount.server.read.release;
 
-import hushcount.privacy.KeySpec;
-import java.util.Set;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A published minute, with what it takes to read it. */
 public record Release(View view, View.Published day, int minute) {
@@ -66,7 +66,10 @@ public record Release(View view, View.Published day, int minute) {
     public Release newestOf(Set<String> fields, int length) {
         int step = keys().namedBy(fields).map(KeySpec::minutesPerRelease).orElse(1);
         int newest = minute - (minute + 1) % step;
-        return newest < minute && length % step == 0 && view.standing(newest) instanceof View.Published earlier && new DayKeys(earlier.day()).namedBy(fields).isPresent()
+        return newest < minute
+                        && length % step == 0
+                        && view.standing(newest) instanceof View.Published earlier
+                        && new DayKeys(earlier.day()).namedBy(fields).isPresent()
                 ? new Release(view, earlier, newest)
                 : this;
     }
