@@ -21,13 +21,10 @@ import org.jspecify.annotations.Nullable;
  * in turn 0, each one's second in turn 1, and so on. There is one for each day and judging thread.
  */
 public final class RollupKeys {
-    /** One field of a rollup's key. It is the event's value at that place, or the catalogue's. */
+    /** One field of a rollup's key. It is the event's value at that place, or the catalogue's. Without allowed values it has no filter. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Field(boolean fromCatalogue, int place, byte[] @Nullable [] allowed) {
+    private record Field(boolean fromCatalogue, int place, byte[][] allowed) {
         boolean allows(byte[] bytes, int from) {
-            if (allowed == null) {
-                return true;
-            }
             int to = KeyCodec.fieldOffset(bytes, from - 1, 1);
             for (byte[] value : allowed) {
                 if (Arrays.equals(value, 1, value.length, bytes, from, to)) {
@@ -82,13 +79,11 @@ public final class RollupKeys {
         Field[] fields = specs().get(keyIndex).fields().stream()
                 .map(name -> {
                     boolean fromCatalogue = rule.fromCatalogue().contains(name);
-                    List<String> allowed = rule.where().get(name);
+                    List<String> allowed = rule.where().getOrDefault(name, List.of());
                     return new Field(
                             fromCatalogue,
                             (fromCatalogue ? rule.fromCatalogue() : batchFields).indexOf(name),
-                            allowed == null
-                                    ? null
-                                    : allowed.stream()
+                            allowed.stream()
                                             .map(value -> KeyCodec.encode(0, List.of(value)))
                                             .toArray(byte[][]::new));
                 })
@@ -168,7 +163,7 @@ public final class RollupKeys {
 
     private boolean passesFilter(Rollup rollup, int event, int turn) {
         for (Field field : rollup.fields) {
-            if (field.allowed != null) {
+            if (field.allowed.length > 0) {
                 byte[] bytes = bytesOf(field, rollup, event, turn);
                 if (!field.allows(bytes, offsetOf(field, bytes, event))) {
                     return false;
