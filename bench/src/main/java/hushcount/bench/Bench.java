@@ -1,8 +1,8 @@
 package hushcount.bench;
 
-import hushcount.bench.accuracy.QuestionsBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
+import hushcount.bench.accuracy.QuestionsBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -49,7 +49,7 @@ import picocli.CommandLine.ScopeType;
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
- QuestionsBenchmark.class,
+            QuestionsBenchmark.class,
             ControllerBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,

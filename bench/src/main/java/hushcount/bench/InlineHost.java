@@ -1,8 +1,7 @@
 package hushcount.bench;
 
-import java.util.Optional;
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.wire.EventColumns;
@@ -11,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Lets a ledger's copy run on the caller's thread alone, without a node. It erases no day, and its random numbers are all 0. */
@@ -72,11 +72,11 @@ public final class InlineHost implements Host {
     }
 
     @Override
- public FrozenCatalogues catalogues() {
- return catalogues;
-}
+    public FrozenCatalogues catalogues() {
+        return catalogues;
+    }
 
- @Override
+    @Override
     public long randomLong() {
         return 0;
     }

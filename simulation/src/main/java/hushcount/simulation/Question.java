@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import java.util.Optional;
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
@@ -19,6 +18,7 @@ import hushcount.server.read.row.Table;
 import hushcount.server.view.View;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -69,7 +69,9 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
-            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED).one(release, period, key);
+            case LOOK_UP ->
+                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
+                        .one(release, period, key);
             case CATALOGUE ->
                 new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
                         .many(release, null, catalogue(fields, Map.of()));

@@ -33,7 +33,9 @@ import picocli.CommandLine.Option;
  * How well one configuration answers a label's questions on a heavy day. A sample of listeners gives the share of events that the
  * caps keep, pooled over all keys of about the question's size. The product's noise is then drawn for a key of that size.
  */
-@Command(name = "questions", description = "Measures the errors of new releases, albums, artists and labels under one configuration.")
+@Command(
+        name = "questions",
+        description = "Measures the errors of new releases, albums, artists and labels under one configuration.")
 public final class QuestionsBenchmark implements Callable<Integer> {
     private static final int DAY = 2;
     private static final int DRAWS = 5000;
@@ -41,7 +43,8 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     private static final int ARTIST_LISTENERS = 7000;
     private static final int LABEL_TRACKS = 2000;
 
-    // The truths of the questions as they were asked. Generated keys of those sizes have more events, and so would hide the noise.
+    // The truths of the questions as they were asked. Generated keys of those sizes have more events, and so would hide
+    // the noise.
     private static final int ALBUM_FIRST_PLAYS = 19_081;
     private static final int ALBUM_SAVES = 21_957;
     private static final int ARTIST_WEEK = 146_634;
@@ -54,10 +57,14 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     @Option(names = "--listeners", description = "The size of the sample.")
     private int listeners = 100_000;
 
-    @Option(names = "--seed", description = "Decides the day and the noise. The example's settings were chosen on seed 1.")
+    @Option(
+            names = "--seed",
+            description = "Decides the day and the noise. The example's settings were chosen on seed 1.")
     private long seed = 2;
 
-    @Option(names = "--region-events", description = "The most events of one region for the main key's useful share; 0 leaves it out.")
+    @Option(
+            names = "--region-events",
+            description = "The most events of one region for the main key's useful share; 0 leaves it out.")
     private double regionEvents = 1e8;
 
     @Override
@@ -67,17 +74,29 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         Model model = new Model(Shape.TIDEWELL_FANS, seed);
         Calibration calibration = Calibration.of(parameters);
         RollupSample sample = new RollupSample(model, DAY, calibration, listeners, seed);
-        Publisher publisher = new Publisher(new DayPlan(0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4))));
+        Publisher publisher = new Publisher(new DayPlan(
+                0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4))));
         Figures figures = new Figures();
         for (int perHour : new int[] {1000, 3000, 10_000}) {
             figures.put("minutes_at_" + perHour, minutesUntilReadable(publisher, sample, perHour));
         }
         Events firstPlays = Events.sumOf(sample.firstPlays.stream().limit(15));
         Events artists = artistsOfThatSize(sample, model);
-        figures.put("album_first_plays", new Question(publisher, sample.watched, RELEASE_MINUTE + 14, 12).about(ALBUM_FIRST_PLAYS, firstPlays))
-                .put("album_saves", new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1).about(ALBUM_SAVES, sample.albumSaves))
-                .put("artist_week", new Question(publisher, sample.artists, Tree.MINUTES - 1, 7).about(ARTIST_WEEK, artists))
-                .put("label_week", new Question(publisher, sample.labels, Tree.MINUTES - 1, 7).about(LABEL_WEEK, labelsOfThatSize(sample, model)))
+        figures.put(
+                        "album_first_plays",
+                        new Question(publisher, sample.watched, RELEASE_MINUTE + 14, 12)
+                                .about(ALBUM_FIRST_PLAYS, firstPlays))
+                .put(
+                        "album_saves",
+                        new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1)
+                                .about(ALBUM_SAVES, sample.albumSaves))
+                .put(
+                        "artist_week",
+                        new Question(publisher, sample.artists, Tree.MINUTES - 1, 7).about(ARTIST_WEEK, artists))
+                .put(
+                        "label_week",
+                        new Question(publisher, sample.labels, Tree.MINUTES - 1, 7)
+                                .about(LABEL_WEEK, labelsOfThatSize(sample, model)))
                 .put("least_kept_of_large_artists", leastKept(sample.byArtist))
                 .put("least_kept_of_large_labels", leastKept(sample.byLabel));
         if (regionEvents > 0) {
@@ -92,7 +111,9 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         /** The relative error against the raw truth that nine draws in ten stay within. */
         double error(double truth, double kept) {
             return IntStream.range(0, DRAWS)
-                    .mapToDouble(draw -> IntStream.range(0, values).mapToDouble(value -> noise(draw * values + value)).sum())
+                    .mapToDouble(draw -> IntStream.range(0, values)
+                            .mapToDouble(value -> noise(draw * values + value))
+                            .sum())
                     .map(noise -> Math.abs(kept - 1 + noise / truth))
                     .sorted()
                     .toArray()[DRAWS * 9 / 10];
@@ -104,15 +125,24 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         }
 
         Figures about(double truth, Events events) {
-            return new Figures().put("kept", events.kept()).put("past_per_key", events.pastPerKey().doubleValue() / events.raw().doubleValue()).put("noise", error(truth, 1)).put("error", error(truth, events.kept()));
+            return new Figures()
+                    .put("kept", events.kept())
+                    .put(
+                            "past_per_key",
+                            events.pastPerKey().doubleValue() / events.raw().doubleValue())
+                    .put("noise", error(truth, 1))
+                    .put("error", error(truth, events.kept()));
         }
     }
 
     /** From then on, every watched minute is within 20% in nine draws of ten. */
     private static int minutesUntilReadable(Publisher publisher, RollupSample sample, int perHour) {
         for (int minutes = WatchList.MINUTES; minutes > 0; minutes--) {
-            double kept = Events.sumOf(sample.firstPlays.stream().limit(minutes)).kept();
-            if (new Question(publisher, sample.watched, RELEASE_MINUTE + minutes - 1, 1).error(perHour * minutes / 60.0, kept) > 0.2) {
+            double kept =
+                    Events.sumOf(sample.firstPlays.stream().limit(minutes)).kept();
+            if (new Question(publisher, sample.watched, RELEASE_MINUTE + minutes - 1, 1)
+                            .error(perHour * minutes / 60.0, kept)
+                    > 0.2) {
                 return minutes + 1;
             }
         }
@@ -121,12 +151,15 @@ public final class QuestionsBenchmark implements Callable<Integer> {
 
     private Events artistsOfThatSize(RollupSample sample, Model model) {
         double inSample = (double) ARTIST_LISTENERS * listeners / model.shape().listeners();
-        return Events.sumOf(sample.byArtist.values().stream().filter(artist -> isAbout(artist.listeners().doubleValue(), inSample)));
+        return Events.sumOf(sample.byArtist.values().stream()
+                .filter(artist -> isAbout(artist.listeners().doubleValue(), inSample)));
     }
 
     private static Events labelsOfThatSize(RollupSample sample, Model model) {
         Discography discography = model.discography().orElseThrow();
-        Map<Integer, Long> tracks = IntStream.range(0, discography.oldTracks()).boxed().collect(Collectors.groupingBy(discography::labelOf, Collectors.counting()));
+        Map<Integer, Long> tracks = IntStream.range(0, discography.oldTracks())
+                .boxed()
+                .collect(Collectors.groupingBy(discography::labelOf, Collectors.counting()));
         return Events.sumOf(sample.byLabel.entrySet().stream()
                 .filter(label -> isAbout(tracks.getOrDefault(label.getKey(), 0L).doubleValue(), LABEL_TRACKS))
                 .map(Map.Entry::getValue));
@@ -138,13 +171,24 @@ public final class QuestionsBenchmark implements Callable<Integer> {
 
     /** Among the keys that a tenth of the listeners play. */
     private double leastKept(Map<Integer, Events> byKey) {
-        return byKey.values().stream().filter(key -> key.listeners().sum() > listeners / 10).mapToDouble(Events::kept).min().orElse(1);
+        return byKey.values().stream()
+                .filter(key -> key.listeners().sum() > listeners / 10)
+                .mapToDouble(Events::kept)
+                .min()
+                .orElse(1);
     }
 
     /** A third day's, with the rollups and with the whole budget. */
     private Figures mainKey(Model model, Parameters parameters) {
-        Parameters third = Forecast.dayAfter(model.onDay(1), HeavyDay.EVENTS_FOR_CAPS, Forecast.dayAfter(model, HeavyDay.EVENTS_FOR_CAPS, parameters));
-        List<Forecast> days = RegionByRegion.measure(model.onDay(DAY), regionEvents, List.of(third, third.tryRollups(List.of()).orElseThrow()), seed);
+        Parameters third = Forecast.dayAfter(
+                model.onDay(1),
+                HeavyDay.EVENTS_FOR_CAPS,
+                Forecast.dayAfter(model, HeavyDay.EVENTS_FOR_CAPS, parameters));
+        List<Forecast> days = RegionByRegion.measure(
+                model.onDay(DAY),
+                regionEvents,
+                List.of(third, third.tryRollups(List.of()).orElseThrow()),
+                seed);
         return new Figures()
                 .put("main_key", DayComparison.describe(days.getFirst(), new Figures()))
                 .put("main_key_without_rollups", DayComparison.describe(days.getLast(), new Figures()));

@@ -1,6 +1,5 @@
 package hushcount.bench.accuracy;
 
-import hushcount.privacy.Parameters;
 import hushcount.generator.Discography;
 import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
@@ -8,14 +7,13 @@ import hushcount.generator.Release;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.PlayHistory;
 import hushcount.privacy.WatchList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,10 +32,10 @@ final class RollupSample {
     private static final int LISTENERS_IN_TASK = 500;
 
     /**
- * Some events, before and after the caps.
- *
- * @param pastPerKey those that no number of points would count, since their listener had played the key too often
- */
+     * Some events, before and after the caps.
+     *
+     * @param pastPerKey those that no number of points would count, since their listener had played the key too often
+     */
     record Events(LongAdder listeners, LongAdder raw, LongAdder counted, LongAdder pastPerKey) {
         Events() {
             this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
@@ -48,7 +46,7 @@ final class RollupSample {
             all.forEach(part -> {
                 sum.listeners.add(part.listeners.sum());
                 sum.raw.add(part.raw.sum());
- sum.pastPerKey.add(part.pastPerKey.sum());
+                sum.pastPerKey.add(part.pastPerKey.sum());
                 sum.counted.add(part.counted.sum());
             });
             return sum;
@@ -71,7 +69,8 @@ final class RollupSample {
     final Events albumSaves = new Events();
 
     /** By the minutes since the release: first plays of the day's new albums' tracks. */
-    final List<Events> firstPlays = Stream.generate(Events::new).limit(WatchList.MINUTES).toList();
+    final List<Events> firstPlays =
+            Stream.generate(Events::new).limit(WatchList.MINUTES).toList();
 
     final int artists;
     final int labels;
@@ -81,33 +80,42 @@ final class RollupSample {
     private final Model model;
     private final Discography discography;
     private final Calibration calibration;
- private final int[] perKey;
+    private final int[] perKey;
     private final Map<Integer, Release> releases;
 
     RollupSample(Model model, int day, Calibration calibration, int listeners, long seed) {
         this.model = model.onDay(day);
         this.calibration = calibration;
- perKey = IntStream.range(0, calibration.floors().size()).map(keyIndex -> calibration.parameters().capsOf(keyIndex).perKey()).toArray();
+        perKey = IntStream.range(0, calibration.floors().size())
+                .map(keyIndex -> calibration.parameters().capsOf(keyIndex).perKey())
+                .toArray();
         discography = model.discography().orElseThrow();
         releases = discography.releases(day).stream().collect(Collectors.toMap(Release::album, release -> release));
         artists = rollupWith("artist");
         labels = rollupWith("label");
         albums = rollupWith("album");
         watched = rollupWith(WatchList.FIELD);
-        IntStream.range(0, Math.ceilDiv(listeners, LISTENERS_IN_TASK)).parallel().forEach(task -> {
-            Listener listener = new Listener();
-            new SplittableRandom(seed << Integer.SIZE | task)
-                    .ints(Math.min(LISTENERS_IN_TASK, listeners - task * LISTENERS_IN_TASK), 0, model.shape().listeners())
-                    .forEach(listener::play);
-        });
+        IntStream.range(0, Math.ceilDiv(listeners, LISTENERS_IN_TASK))
+                .parallel()
+                .forEach(task -> {
+                    Listener listener = new Listener();
+                    new SplittableRandom(seed << Integer.SIZE | task)
+                            .ints(
+                                    Math.min(LISTENERS_IN_TASK, listeners - task * LISTENERS_IN_TASK),
+                                    0,
+                                    model.shape().listeners())
+                            .forEach(listener::play);
+                });
     }
 
     private int rollupWith(String field) {
         List<KeySpec> keys = calibration.parameters().keys();
         return IntStream.range(0, keys.size())
-                .filter(index -> keys.get(index).standsAlone() && keys.get(index).fields().contains(field))
+                .filter(index -> keys.get(index).standsAlone()
+                        && keys.get(index).fields().contains(field))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the settings need an hourly or daily rollup by " + field));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the settings need an hourly or daily rollup by " + field));
     }
 
     /** One listener at a time. */
@@ -153,14 +161,19 @@ final class RollupSample {
             if (passes(keyIndex, event)) {
                 Events events = byKey.computeIfAbsent(key, _ -> new Events());
                 int plays = asked.merge(keyOf(keyIndex, key), 1, Integer::sum);
- events.listeners.add(plays == 1 ? 1 : 0);
- events.pastPerKey.add(plays > perKey[keyIndex] ? 1 : 0);
+                events.listeners.add(plays == 1 ? 1 : 0);
+                events.pastPerKey.add(plays > perKey[keyIndex] ? 1 : 0);
                 events.add(counts(keyIndex, key, event));
             }
         }
 
         private boolean passes(int keyIndex, int event) {
-            return calibration.parameters().keys().get(keyIndex).rule().allows("type", day.type(event).text());
+            return calibration
+                    .parameters()
+                    .keys()
+                    .get(keyIndex)
+                    .rule()
+                    .allows("type", day.type(event).text());
         }
 
         private boolean counts(int keyIndex, int key, int event) {

@@ -1,7 +1,7 @@
 package hushcount.bench.audit;
 
-import java.io.IOException;
 import hushcount.bench.Figures;
+import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
@@ -51,11 +51,13 @@ public final class AuditBenchmark implements Callable<Integer> {
             Audit.Outcome outcome = RollupGame.play(bug, keys / 40, seed);
             boolean refuted = Math.max(outcome.measured().shift(), outcome.exactShift()) > RollupGame.ALLOWED_SHIFT;
             holds &= refuted == (bug != RollupGame.Planted.NONE);
-            figures.put("rollups_" + name(bug), new Figures()
-                    .put("epsilon_at_least", outcome.measured().epsilon())
-                    .put("shift_at_least", outcome.measured().shift())
-                    .put("exact_shift", Double.toString(outcome.exactShift()))
-                    .put("refuted", refuted));
+            figures.put(
+                    "rollups_" + name(bug),
+                    new Figures()
+                            .put("epsilon_at_least", outcome.measured().epsilon())
+                            .put("shift_at_least", outcome.measured().shift())
+                            .put("exact_shift", Double.toString(outcome.exactShift()))
+                            .put("refuted", refuted));
         }
         figures.put("passed", holds).print();
         return holds ? 0 : 1;

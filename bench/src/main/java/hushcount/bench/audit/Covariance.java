@@ -1,9 +1,8 @@
 package hushcount.bench.audit;
 
-import java.util.function.ToDoubleBiFunction;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
-import java.util.stream.IntStream;
+import java.util.function.ToDoubleBiFunction;
 
 /** The covariance of a key's noise over its releases, from the standard deviations that analysts are told. */
 final class Covariance {
@@ -14,7 +13,10 @@ final class Covariance {
     Covariance(Calibration calibration) {
         this(Minutes.PER_DAY, (row, column) -> {
             double ofChange = column.equals(row) ? 0 : calibration.stddevOfChange(0, column, row);
-            return (Math.pow(calibration.stddev(0, row), 2) + Math.pow(calibration.stddev(0, column), 2) - ofChange * ofChange) / 2;
+            return (Math.pow(calibration.stddev(0, row), 2)
+                            + Math.pow(calibration.stddev(0, column), 2)
+                            - ofChange * ofChange)
+                    / 2;
         });
     }
 

@@ -1,8 +1,8 @@
 package hushcount.bench.audit;
 
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
@@ -49,7 +49,7 @@ final class LoneLedger implements AutoCloseable {
     private Judging judging;
 
     LoneLedger(Genesis genesis, Origin origin, LocalFiles shared) throws IOException {
- host = new InlineHost(proposed::add, InlineHost.ROOM_FOR_ALL_SLOTS, shared);
+        host = new InlineHost(proposed::add, InlineHost.ROOM_FOR_ALL_SLOTS, shared);
         this.genesis = genesis;
         committed = Committed.empty(genesis, origin, origin.shards().getFirst());
         files = noListeners();

@@ -1,13 +1,11 @@
 package hushcount.bench.audit;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import hushcount.server.catalogue.CheckedFile;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
@@ -38,8 +36,10 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One day of a ledger shard and a counter shard, with the counter's file and look-up. Minutes are of the day. */
 final class Pipeline implements AutoCloseable {
@@ -82,18 +82,29 @@ final class Pipeline implements AutoCloseable {
         this(calibration, inLedger, catalogue, Bug.NONE, List.of(), seed, Environment.SYSTEM.memoryBytes());
     }
 
-    private Pipeline(Calibration calibration, Calibration inLedger, @Nullable CheckedFile catalogue, Bug bug, List<KnownKey> knownKeys, long seed, long machineBytes)
+    private Pipeline(
+            Calibration calibration,
+            Calibration inLedger,
+            @Nullable CheckedFile catalogue,
+            Bug bug,
+            List<KnownKey> knownKeys,
+            long seed,
+            long machineBytes)
             throws IOException {
         this.knownKeys = knownKeys;
- ledger = new LoneLedger(GENESIS, ORIGIN, _ -> Optional.ofNullable(catalogue));
+        ledger = new LoneLedger(GENESIS, ORIGIN, _ -> Optional.ofNullable(catalogue));
         pages = new Pages(scratch, machineBytes);
         this.calibration = calibration;
         this.bug = bug;
         secrets = new SplittableRandom(seed);
         rules = new DayRules(
-                DAY, inLedger,
+                DAY,
+                inLedger,
                 Settings.DEFAULT.lateness().toMillis(),
-                Settings.DEFAULT.earliness().toMillis(), 0, false, catalogue == null ? null : catalogue.id());
+                Settings.DEFAULT.earliness().toMillis(),
+                0,
+                false,
+                catalogue == null ? null : catalogue.id());
         plan = newPlan();
         counter = new DayTally(
                 new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan, hasher, pages, MIDNIGHT, Position.of(ORIGIN));

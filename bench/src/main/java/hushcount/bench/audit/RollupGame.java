@@ -37,7 +37,8 @@ final class RollupGame {
     private static final int ALBUMS = 2;
     private static final int WATCHED = 3;
 
-    static final Parameters CLAIM = new WatchList(0.33, 2).addTo(SettingsToml.parse("""
+    static final Parameters CLAIM =
+            new WatchList(0.33, 2).addTo(SettingsToml.parse("""
                     privacy.delta = 0.05
                     estimate.share = 0
                     caps = { points = 4, per_key = 1 }
@@ -72,8 +73,10 @@ final class RollupGame {
             List<KeySpec> keys = new ArrayList<>(CLAIM.keys());
             switch (this) {
                 case NONE -> {}
-                case DUET_CHARGED_ONCE -> change(keys, ARTISTS, new RollupCaps(16, 3, Repeats.SQUARED), Publishing.DAILY);
-                case DAILY_CHARGED_BY_THE_HOUR -> change(keys, ARTISTS, new RollupCaps(8, 3, Repeats.EXACT), Publishing.HOURLY);
+                case DUET_CHARGED_ONCE ->
+                    change(keys, ARTISTS, new RollupCaps(16, 3, Repeats.SQUARED), Publishing.DAILY);
+                case DAILY_CHARGED_BY_THE_HOUR ->
+                    change(keys, ARTISTS, new RollupCaps(8, 3, Repeats.EXACT), Publishing.HOURLY);
                 case WATCHED_TOO_LONG -> change(keys, WATCHED, keys.get(WATCHED).caps(), Publishing.MINUTELY);
             }
             return Calibration.of(CLAIM.tryRollups(keys.subList(1, keys.size())).orElseThrow());
@@ -81,7 +84,14 @@ final class RollupGame {
 
         private static void change(List<KeySpec> keys, int index, RollupCaps caps, Publishing publishing) {
             KeySpec right = keys.get(index);
-            keys.set(index, new KeySpec(right.fields(), right.share(), caps, new RollupRule(right.rule().fromCatalogue(), right.rule().where(), publishing)));
+            keys.set(
+                    index,
+                    new KeySpec(
+                            right.fields(),
+                            right.share(),
+                            caps,
+                            new RollupRule(
+                                    right.rule().fromCatalogue(), right.rule().where(), publishing)));
         }
     }
 
@@ -114,7 +124,9 @@ final class RollupGame {
         double squaredShiftOfScores = 0;
         for (byte[] key : keysOf(0)) {
             int place = clues.size();
-            double[] moved = Arrays.stream(WHOLE_DAY).mapToDouble(minute -> with.get(place)[minute] - without.get(place)[minute]).toArray();
+            double[] moved = Arrays.stream(WHOLE_DAY)
+                    .mapToDouble(minute -> with.get(place)[minute] - without.get(place)[minute])
+                    .toArray();
             clues.add(clueOf(key, moved));
             squaredShift += clues.getLast().score(moved);
             squaredShiftOfScores += clues.getLast().weighted(moved);
@@ -124,17 +136,24 @@ final class RollupGame {
             List<double[]> read = day(bug, seed + first, TRIALS_PER_DAY, trial -> trial % 2 == 1);
             for (int at = 0; at < read.size(); at++) {
                 int trial = first + at / clues.size();
-                scores[trial % 2][trial / 2] += clues.get(at % clues.size()).score(read.get(at)) / Math.sqrt(squaredShiftOfScores);
+                scores[trial % 2][trial / 2] +=
+                        clues.get(at % clues.size()).score(read.get(at)) / Math.sqrt(squaredShiftOfScores);
             }
         }
-        return new Audit.Outcome(2 * scores[0].length, Math.sqrt(squaredShift), Bounds.of(scores[0], scores[1], Math.sqrt(squaredShiftOfScores), CLAIM.delta()));
+        return new Audit.Outcome(
+                2 * scores[0].length,
+                Math.sqrt(squaredShift),
+                Bounds.of(scores[0], scores[1], Math.sqrt(squaredShiftOfScores), CLAIM.delta()));
     }
 
     private static Clue clueOf(byte[] key, double[] moved) {
         Timetable timetable = Objects.requireNonNull(CALIBRATION.timetable(Pipeline.DAY, key, 0, key.length));
-        int[] minutes = Arrays.stream(WHOLE_DAY).filter(minute -> timetable.covers(minute) && timetable.isPublished(minute)).toArray();
+        int[] minutes = Arrays.stream(WHOLE_DAY)
+                .filter(minute -> timetable.covers(minute) && timetable.isPublished(minute))
+                .toArray();
         double scale = CALIBRATION.scale(KeyCodec.keyIndex(key, 0));
-        Covariance covariance = new Covariance(minutes.length, (row, column) -> scale * scale * timetable.covariance(minutes[row], minutes[column]));
+        Covariance covariance = new Covariance(
+                minutes.length, (row, column) -> scale * scale * timetable.covariance(minutes[row], minutes[column]));
         return new Clue(timetable, minutes, covariance.solve(at(minutes, moved)));
     }
 
@@ -152,11 +171,21 @@ final class RollupGame {
                 if (minute == PLAYED_MINUTES.get(1)) {
                     day.crash();
                 }
-                day.send(minute, IntStream.range(0, trials).filter(present).mapToObj(trial -> plays(trial, minute)).toArray(EventBatch[]::new));
+                day.send(
+                        minute,
+                        IntStream.range(0, trials)
+                                .filter(present)
+                                .mapToObj(trial -> plays(trial, minute))
+                                .toArray(EventBatch[]::new));
             }
             day.send(Minutes.PER_DAY);
-            List<byte[]> keys = IntStream.range(0, trials).mapToObj(RollupGame::keysOf).flatMap(List::stream).toList();
-            return day.lookUp(day.history(), keys, WHOLE_DAY).stream().map(RollupGame::valuesOf).toList();
+            List<byte[]> keys = IntStream.range(0, trials)
+                    .mapToObj(RollupGame::keysOf)
+                    .flatMap(List::stream)
+                    .toList();
+            return day.lookUp(day.history(), keys, WHOLE_DAY).stream()
+                    .map(RollupGame::valuesOf)
+                    .toList();
         } finally {
             Files.delete(file);
         }
@@ -171,7 +200,8 @@ final class RollupGame {
             for (int row = 0; row < 2 * TRACKS * trials; row++) {
                 int trial = row / (2 * TRACKS);
                 int track = row / 2 % TRACKS;
-                writer.add(List.of(trial + "/" + track, "", trial + "/" + row % 2, "album " + trial, "", timeOf(track)));
+                writer.add(
+                        List.of(trial + "/" + track, "", trial + "/" + row % 2, "album " + trial, "", timeOf(track)));
             }
             writer.finish();
         }
@@ -187,7 +217,9 @@ final class RollupGame {
     private static EventBatch plays(int trial, int minute) {
         EventBatch.Writer events = new EventBatch.Writer(CLAIM.fields());
         for (int track = 0; track < (minute == PLAYED_MINUTES.getFirst() ? 1 : TRACKS); track++) {
-            events.add(trial * 0x9e3779b97f4a7c15L, 0, (long) minute * TRACKS + track, Pipeline.millis(minute)).value(trial + "/" + track).value("R");
+            events.add(trial * 0x9e3779b97f4a7c15L, 0, (long) minute * TRACKS + track, Pipeline.millis(minute))
+                    .value(trial + "/" + track)
+                    .value("R");
         }
         return events.finish();
     }
@@ -197,7 +229,8 @@ final class RollupGame {
                 KeyCodec.encode(ARTISTS, List.of(trial + "/0")),
                 KeyCodec.encode(ARTISTS, List.of(trial + "/1")),
                 KeyCodec.encode(ALBUMS, List.of("album " + trial))));
-        IntStream.range(0, TRACKS).forEach(track -> keys.add(KeyCodec.encode(WATCHED, List.of(trial + "/" + track, timeOf(track)))));
+        IntStream.range(0, TRACKS)
+                .forEach(track -> keys.add(KeyCodec.encode(WATCHED, List.of(trial + "/" + track, timeOf(track)))));
         return keys;
     }
 }

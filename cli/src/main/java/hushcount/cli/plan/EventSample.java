@@ -52,7 +52,10 @@ final class EventSample implements Destination {
     EventSample(Parameters parameters, int mostEvents, Refusals refusals) {
         List<String> fields = parameters.fields();
         keyFields = parameters.keys().stream()
-                .map(key -> key.fields().stream().filter(fields::contains).mapToInt(fields::indexOf).toArray())
+                .map(key -> key.fields().stream()
+                        .filter(fields::contains)
+                        .mapToInt(fields::indexOf)
+                        .toArray())
                 .toArray(int[][]::new);
         groupFields =
                 parameters.estimation().by().stream().mapToInt(fields::indexOf).toArray();

@@ -148,7 +148,8 @@ public final class PlanCommand implements Callable<Integer> {
                 settings.lateness(),
                 settings.earliness(),
                 settings.retentionDays(),
-                settings.cellSize(), settings.watch()));
+                settings.cellSize(),
+                settings.watch()));
         if (writeConfig != null) {
             Files.writeString(writeConfig, recommended);
         }

@@ -2,13 +2,13 @@ package hushcount.cli.plan;
 
 import static hushcount.cli.send.Totals.grouped;
 
-import hushcount.privacy.RollupRule;
 import hushcount.cli.api.Table;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RollupRule;
 import hushcount.server.settings.Settings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -163,7 +163,10 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
         if (!parameters().keys().get(rollup.keyIndex()).rule().equals(RollupRule.PLAIN)) {
             return Optional.of(
                     "The rollup %s has noise of %s at midnight. What its caps refuse was not simulated, since it has from_catalogue, where or publish."
-                            .formatted(rollup.name(), grouped(Math.round(Calibration.of(parameters()).stddev(rollup.keyIndex(), Minutes.PER_DAY - 1)))));
+                            .formatted(
+                                    rollup.name(),
+                                    grouped(Math.round(Calibration.of(parameters())
+                                            .stddev(rollup.keyIndex(), Minutes.PER_DAY - 1)))));
         }
         if (!rollup.wasSimulated()) {
             return Optional.of(

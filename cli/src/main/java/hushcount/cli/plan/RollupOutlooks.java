@@ -1,14 +1,14 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.RollupRule;
-import java.util.stream.Stream;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RollupRule;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What some settings give on one rollup's keys. Its refused events include those that the main key refused.
@@ -25,7 +25,9 @@ record RollupOutlooks(int keyIndex, List<String> fields, Map<Parameters, Outlook
                 .mapToObj(keyIndex -> new RollupOutlooks(
                         keyIndex,
                         any.keys().get(keyIndex).fields(),
-                        Stream.of(any.keys().get(keyIndex)).filter(rollup -> rollup.rule().equals(RollupRule.PLAIN)).flatMap(_ -> audience.byRollup(any, keyIndex).stream())
+                        Stream.of(any.keys().get(keyIndex))
+                                .filter(rollup -> rollup.rule().equals(RollupRule.PLAIN))
+                                .flatMap(_ -> audience.byRollup(any, keyIndex).stream())
                                 .flatMap(byRollup -> Projection.of(byRollup, settings).stream())
                                 .collect(Collectors.toMap(Outlook::parameters, outlook -> outlook))))
                 .toList();

@@ -12,7 +12,6 @@ import hushcount.cli.send.Uploader;
 import hushcount.client.HushcountClient;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
-import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
@@ -68,8 +67,8 @@ final class Replay {
                 try (ReplayCluster cluster = new ReplayCluster(settings, first, spool.events(), catalogue != null)) {
                     if (catalogue != null) {
                         CatalogueUpload.send(cluster.local().api(Role.OPERATOR), catalogue, Map.of());
- // The client takes its fields from the newest plan.
- cluster.moveClock(Minutes.firstOf(first));
+                        // The client takes its fields from the newest plan.
+                        cluster.moveClock(Minutes.firstOf(first));
                     }
                     HushcountClient client = cluster.local().client().connect();
                     try {
@@ -132,12 +131,12 @@ final class Replay {
             int ends = Minutes.of(release.toEpochMilli()) + 1;
             if (ends % output.every() == 0 && ends / output.every() % WRITERS == turn) {
                 List<ReplayCluster.Key> keys = cluster.keysOf(Minutes.day(ends - 1));
- for (int key = 0; key < keys.size(); key++) {
+                for (int key = 0; key < keys.size(); key++) {
                     List<String> fields = keys.get(key).fields();
                     Path folder = key == 0 ? output.folder() : output.folder().resolve(rollupFolder(fields));
                     if (ends % keys.get(key).minutesPerRelease() == 0) {
-Download.ofKey(api, fields, output.format()).saveIn(folder, release);
-}
+                        Download.ofKey(api, fields, output.format()).saveIn(folder, release);
+                    }
                 }
                 releasesWritten.incrementAndGet();
             }

@@ -1,10 +1,5 @@
 package hushcount.cli.replay;
 
-import hushcount.privacy.Publishing;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import java.util.Locale;
-import java.util.Map;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
@@ -14,14 +9,18 @@ import hushcount.cli.read.ReleaseWalk;
 import hushcount.cli.send.Destination;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
-import hushcount.privacy.KeySpec;
+import hushcount.privacy.Publishing;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A throw-away node on a test clock, which takes sorted events. */
@@ -32,7 +31,7 @@ final class ReplayCluster implements AutoCloseable {
     private static final Duration EARLINESS = Duration.ofMinutes(1);
 
     private static final int MINUTES_BEFORE_FREEZE = 62;
- private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
+    private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
 
     /** Noise alone can list a known key. It takes one of them to so many standard deviations on one day in 10¹⁶. */
     private static final double BEYOND_NOISE = 10;
@@ -40,7 +39,7 @@ final class ReplayCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final CompletableFuture<Void> failure;
     private final Map<Integer, List<Key>> keysByDay = new ConcurrentHashMap<>();
- private int clock;
+    private int clock;
 
     interface Task {
         void run() throws IOException;
@@ -121,9 +120,11 @@ final class ReplayCluster implements AutoCloseable {
     boolean listsAKey(int day) {
         Instant release = start(Minutes.lastOf(day));
         boolean knownKeys = privacyOf(day).required("known_keys").asBoolean();
-        return keysOf(day).stream().flatMap(key -> Download.ofKey(api(), key.fields(), RowFormat.JSON).largestRow(release).stream())
+        return keysOf(day).stream()
+                .flatMap(key -> Download.ofKey(api(), key.fields(), RowFormat.JSON).largestRow(release).stream())
                 .anyMatch(row -> !knownKeys
-                        || row.required("count").asLong() >= BEYOND_NOISE * row.required("stddev").asDouble());
+                        || row.required("count").asLong()
+                                >= BEYOND_NOISE * row.required("stddev").asDouble());
     }
 
     /** A day's main key or one of its rollups. */
@@ -135,8 +136,14 @@ final class ReplayCluster implements AutoCloseable {
             JsonNode privacy = privacyOf(day);
             return Stream.concat(Stream.of(privacy), privacy.required("rollups").valueStream())
                     .map(key -> new Key(
-                            key.required("key").valueStream().map(JsonNode::asString).toList(),
-                            Publishing.valueOf(key.path("publish").asString("minutely").toUpperCase(Locale.ROOT)).minutesPerRelease()))
+                            key.required("key")
+                                    .valueStream()
+                                    .map(JsonNode::asString)
+                                    .toList(),
+                            Publishing.valueOf(key.path("publish")
+                                            .asString("minutely")
+                                            .toUpperCase(Locale.ROOT))
+                                    .minutesPerRelease()))
                     .toList();
         });
     }

@@ -133,9 +133,9 @@ public final class ReplayCommand implements Callable<Integer> {
             throw new Failure("privacy.epsilon above 20 protects nobody. If this is a test, add --test.");
         }
         if (privacy.needCatalogue() && catalogue == null) {
- throw Failure.misuse("the settings have a rollup with from_catalogue, so give --catalogue");
-}
- var _ = Times.spanMinutes(every);
+            throw Failure.misuse("the settings have a rollup with from_catalogue, so give --catalogue");
+        }
+        var _ = Times.spanMinutes(every);
         if (from != null && to != null && from.isAfter(to)) {
             throw Failure.misuse("--from is after --to");
         }

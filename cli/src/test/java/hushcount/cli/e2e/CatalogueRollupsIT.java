@@ -69,14 +69,20 @@ class CatalogueRollupsIT {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
         analyst = cluster.api(Role.ANALYST);
-        cli = Cli.in(work).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString()).with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
+        cli = Cli.in(work)
+                .with("HUSHCOUNT_URL", cluster.urls().getFirst().toString())
+                .with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
         store(Files.writeString(work.resolve("tracks.csv"), CATALOGUE));
         harbour = cluster.api(
                 cluster.nodes().getFirst(),
-                cli.run("admin", "token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour").ok().strip());
+                cli.run("admin", "token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour")
+                        .ok()
+                        .strip());
         playAt("06T05:00", "06T05:00");
         advanceTo("07T04:00");
-        store(Files.writeString(work.resolve("newer.csv"), CATALOGUE + "unknown,Late,Ada,a1,Low Tide,x1,Harbour,2026-03-07T05:00:00Z\n"));
+        store(Files.writeString(
+                work.resolve("newer.csv"),
+                CATALOGUE + "unknown,Late,Ada,a1,Low Tide,x1,Harbour,2026-03-07T05:00:00Z\n"));
         playAt("07T05:00", "07T05:00");
         cluster.nodes().forEach(LocalNode::kill);
         cluster.nodes().forEach(LocalNode::start);
@@ -112,8 +118,27 @@ class CatalogueRollupsIT {
     private static List<Map<String, Object>> events(String time) {
         List<Map<String, Object>> events = new ArrayList<>();
         for (int fan = 0; fan < FANS; fan++) {
-            for (String play : List.of("single play", "duet play", "unknown play", "third play", "third save", "fourth play", "rivals play")) {
-                events.add(Map.of("event_id", time + events.size(), "user", fan, "track", play.split(" ", 2)[0], "region", "US", "type", play.split(" ", 2)[1], "time", at(time)));
+            for (String play : List.of(
+                    "single play",
+                    "duet play",
+                    "unknown play",
+                    "third play",
+                    "third save",
+                    "fourth play",
+                    "rivals play")) {
+                events.add(Map.of(
+                        "event_id",
+                        time + events.size(),
+                        "user",
+                        fan,
+                        "track",
+                        play.split(" ", 2)[0],
+                        "region",
+                        "US",
+                        "type",
+                        play.split(" ", 2)[1],
+                        "time",
+                        at(time)));
             }
         }
         return events;
@@ -124,7 +149,10 @@ class CatalogueRollupsIT {
     }
 
     private static List<String> rows(JsonNode answer, String field) {
-        return answer.required("rows").valueStream().map(row -> describe(row, field)).toList();
+        return answer.required("rows")
+                .valueStream()
+                .map(row -> describe(row, field))
+                .toList();
     }
 
     private static String describe(JsonNode row, String field) {
@@ -136,19 +164,24 @@ class CatalogueRollupsIT {
         assertThat(count("artist=Ada&region=US")).isEqualTo(2 * FANS);
         assertThat(count("artist_id=b1&region=US")).isEqualTo(FANS);
         assertThat(count("artist_id=b2&region=US")).isZero();
-        assertThat(analyst.read("/v1/counts?artist=Ada&region=US").require().has("estimate")).isTrue();
+        assertThat(analyst.read("/v1/counts?artist=Ada&region=US").require().has("estimate"))
+                .isTrue();
     }
 
     @Test
     void aSumThatWouldHaveADuetTwiceIsNull() {
         assertThat(sumOfArtists("a1", "b1").isNull()).isTrue();
         assertThat(sumOfArtists("a1", "b2").asLong()).isEqualTo(5 * FANS);
-        assertThat(analyst.read("/v1/top?key=artist,region&group_by=region").body()).contains("group_by must name artist");
+        assertThat(analyst.read("/v1/top?key=artist,region&group_by=region").body())
+                .contains("group_by must name artist");
     }
 
     private JsonNode sumOfArtists(String... ids) {
         Object keys = Stream.of(ids).map(id -> Map.of("artist_id", id)).toList();
-        return analyst.query("/v1/counts", Map.of("keys", keys)).require().required("sum").required("count");
+        return analyst.query("/v1/counts", Map.of("keys", keys))
+                .require()
+                .required("sum")
+                .required("count");
     }
 
     @Test
@@ -163,10 +196,20 @@ class CatalogueRollupsIT {
 
     @Test
     void betweenItsReleasesARollupShowsNothingAndItsTracksStandIn() {
-        assertThat(analyst.read("/v1/top?key=artist&minute=2026-03-07T06:00:00Z").body()).contains("is published daily");
- assertThat(analyst.read("/v1/releases/2026-03-07T06:00:00Z/counts?key=album,type").text()).isEmpty();
-        assertThat(analyst.read("/v1/counts?album_id=x1&type=save&minute=2026-03-07T05:30:00Z").body()).contains("is published hourly", "2026-03-07T05:59:00Z");
-        assertThat(analyst.read("/v1/counts?artist=Ada&minute=2026-03-07T06:00:00Z").require().required("keys").asInt()).isEqualTo(5);
+        assertThat(analyst.read("/v1/top?key=artist&minute=2026-03-07T06:00:00Z")
+                        .body())
+                .contains("is published daily");
+        assertThat(analyst.read("/v1/releases/2026-03-07T06:00:00Z/counts?key=album,type")
+                        .text())
+                .isEmpty();
+        assertThat(analyst.read("/v1/counts?album_id=x1&type=save&minute=2026-03-07T05:30:00Z")
+                        .body())
+                .contains("is published hourly", "2026-03-07T05:59:00Z");
+        assertThat(analyst.read("/v1/counts?artist=Ada&minute=2026-03-07T06:00:00Z")
+                        .require()
+                        .required("keys")
+                        .asInt())
+                .isEqualTo(5);
     }
 
     @Test
@@ -176,40 +219,58 @@ class CatalogueRollupsIT {
         assertThat(describe(saves, "minute")).isEqualTo("2026-03-07T07:59:00Z 120");
         assertThat(saves.required("estimate").isNull()).isTrue();
         assertThat(analyst.read("/v1/counts?album_id=x1&type=play").body()).contains("has a filter on type");
-        assertThat(analyst.read("/v1/series?album_id=x1&type=save&per=1h").require().required("rows"))
+        assertThat(analyst.read("/v1/series?album_id=x1&type=save&per=1h")
+                        .require()
+                        .required("rows"))
                 .map(row -> row.required("change").asInt())
                 .containsExactly(0, 0, 0, 0, 0, FANS, 0, 0);
     }
 
     @Test
     void theWatchListCountsFirstPlaysFromItsOwnPoints() {
-        assertThat(rows(analyst.read("/v1/top?first_plays_since=release").require(), "title")).containsExactlyInAnyOrder("Velvet 120", "Ember 120");
-        assertThat(count("track=third&first_plays_since=release&minute=2026-03-07T05:00:00Z")).isEqualTo(FANS);
+        assertThat(rows(analyst.read("/v1/top?first_plays_since=release").require(), "title"))
+                .containsExactlyInAnyOrder("Velvet 120", "Ember 120");
+        assertThat(count("track=third&first_plays_since=release&minute=2026-03-07T05:00:00Z"))
+                .isEqualTo(FANS);
         assertThat(count("track=third&first_plays_since=2026-03-07T05:00:00Z")).isEqualTo(FANS);
         assertThat(count("track=fourth&first_plays_since=release")).isZero();
-        assertThat(cli.run("get", "album_id=x1", "first_plays_since=release").ok()).contains("240");
+        assertThat(cli.run("get", "album_id=x1", "first_plays_since=release").ok())
+                .contains("240");
     }
 
     @Test
     void aTrackThatWasNotWatchedIsRefusedAndNotReadAsUnplayed() {
         for (String track : List.of("single", "unknown", "later")) {
-            assertThat(analyst.read("/v1/counts?first_plays_since=release&track=" + track).body()).contains("No such track has been watched");
+            assertThat(analyst.read("/v1/counts?first_plays_since=release&track=" + track)
+                            .body())
+                    .contains("No such track has been watched");
         }
     }
 
     @Test
     void aLabelsTokenReadsOnlyItsOwnRows() {
-        assertThat(rows(harbour.read("/v1/top?key=artist").require(), "artist_id")).containsExactly("a1 480", "b1 120");
+        assertThat(rows(harbour.read("/v1/top?key=artist").require(), "artist_id"))
+                .containsExactly("a1 480", "b1 120");
         assertThat(rows(harbour.read("/v1/top?key=label").require(), "label")).containsExactly("Harbour 600");
-        assertThat(describe(harbour.read("/v1/counts?artist=Bo").require(), "artist_id")).isEqualTo("b1 120");
-        for (String rivals : List.of("label=Rival", "artist_id=b2", "artist=Bo&artist_id=b2", "track=rivals&first_plays_since=release", "track=rivals&first_plays_since=2026-03-07T05:00Z")) {
+        assertThat(describe(harbour.read("/v1/counts?artist=Bo").require(), "artist_id"))
+                .isEqualTo("b1 120");
+        for (String rivals : List.of(
+                "label=Rival",
+                "artist_id=b2",
+                "artist=Bo&artist_id=b2",
+                "track=rivals&first_plays_since=release",
+                "track=rivals&first_plays_since=2026-03-07T05:00Z")) {
             assertThat(harbour.read("/v1/counts?" + rivals).status()).as(rivals).isEqualTo(404);
         }
     }
 
     @Test
     void aDayThatWasPlannedWithoutACatalogueGivesTheirSharesToTheMainKey() {
-        assertThat(Stream.of("05", "06", "07").map(day -> analyst.read("/v1/privacy?day=2026-03-" + day).require().required("share").asDouble()))
+        assertThat(Stream.of("05", "06", "07")
+                        .map(day -> analyst.read("/v1/privacy?day=2026-03-" + day)
+                                .require()
+                                .required("share")
+                                .asDouble()))
                 .containsExactly(0.9, 0.5, 0.4);
     }
 
@@ -218,16 +279,32 @@ class CatalogueRollupsIT {
         Files.write(cli.workDir().resolve("events.json"), Json.write(events("07T05:00")));
         Files.writeString(cli.workDir().resolve("settings.toml"), SETTINGS);
 
-        cli.run("replay", "events.json", "--config", "settings.toml", "--catalogue", "tracks.csv", "--every", "30m", "--test", "--out", "out").ok();
+        cli.run(
+                        "replay",
+                        "events.json",
+                        "--config",
+                        "settings.toml",
+                        "--catalogue",
+                        "tracks.csv",
+                        "--every",
+                        "30m",
+                        "--test",
+                        "--out",
+                        "out")
+                .ok();
 
         Path out = cli.workDir().resolve("out");
         assertThat(out.resolve("by-album,type,album_id").toFile().list()).hasSize(24);
         assertThat(out.resolve("by-label").toFile().list()).containsExactly("2026-03-07T2359Z.ndjson");
-        assertThat(rowsIn(out.resolve("by-label/2026-03-07T2359Z.ndjson"), "label")).containsExactlyInAnyOrder("Harbour 600", "Rival 120");
-        assertThat(rowsIn(out.resolve("by-track,first_plays_since/2026-03-07T0529Z.ndjson"), "track")).containsExactlyInAnyOrder("duet 120", "third 120");
+        assertThat(rowsIn(out.resolve("by-label/2026-03-07T2359Z.ndjson"), "label"))
+                .containsExactlyInAnyOrder("Harbour 600", "Rival 120");
+        assertThat(rowsIn(out.resolve("by-track,first_plays_since/2026-03-07T0529Z.ndjson"), "track"))
+                .containsExactlyInAnyOrder("duet 120", "third 120");
     }
 
     private static List<String> rowsIn(Path file, String field) throws IOException {
-        return Files.readAllLines(file).stream().map(line -> describe(Json.MAPPER.readTree(line), field)).toList();
+        return Files.readAllLines(file).stream()
+                .map(line -> describe(Json.MAPPER.readTree(line), field))
+                .toList();
     }
 }

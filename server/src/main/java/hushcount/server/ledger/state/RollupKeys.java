@@ -84,8 +84,8 @@ public final class RollupKeys {
                             fromCatalogue,
                             (fromCatalogue ? rule.fromCatalogue() : batchFields).indexOf(name),
                             allowed.stream()
-                                            .map(value -> KeyCodec.encode(0, List.of(value)))
-                                            .toArray(byte[][]::new));
+                                    .map(value -> KeyCodec.encode(0, List.of(value)))
+                                    .toArray(byte[][]::new));
                 })
                 .toArray(Field[]::new);
         return new Rollup(keyIndex, !rule.fromCatalogue().isEmpty(), rule.publishing() == Publishing.WATCHED, fields);
