@@ -3,6 +3,7 @@ package hushcount.privacy.noise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -116,6 +117,21 @@ class TimetableNoiseTest {
                         || publisher.firstListed(key, 0, key.length, minute, minute, 1 << 30) != Publisher.NOT_LISTED)
                 .boxed()
                 .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {HOURLY, DAILY, WATCHED})
+    void everyWayToReadAKeyGivesTheSameValues(int keyIndex) {
+        byte[] key = key(keyIndex, 0);
+        long[] series = published(key, 1000);
+
+        for (int gap : new int[] {1, 7, 60, 480}) {
+            int[] minutes = IntStream.range(0, Tree.MINUTES).filter(minute -> (minute + 1) % gap == 0).toArray();
+            long[] expected = Arrays.stream(minutes).mapToLong(minute -> series[minute]).toArray();
+            var counts = new ExactCounts(Arrays.stream(minutes).mapToLong(_ -> 1000).toArray());
+            assertThat(counts.publish(0, publisher, key, minutes)).isEqualTo(expected);
+            assertThat(Arrays.stream(minutes).mapToLong(minute -> counts.publish(0, publisher, key, 0, key.length, minute)).toArray()).isEqualTo(expected);
+        }
     }
 
     @Test

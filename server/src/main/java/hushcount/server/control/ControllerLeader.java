@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -69,7 +70,7 @@ final class ControllerLeader {
             ClusterClock clock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            KnownKeysDrafter drafter) {}
+            KnownKeysDrafter drafter, LocalFiles files) {}
 
     private final Environment env;
     private final Office office;
@@ -98,7 +99,7 @@ final class ControllerLeader {
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
-        catalogues = new CataloguePlanner(env, office.drafter().files());
+        catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
@@ -116,6 +117,7 @@ final class ControllerLeader {
                     heartbeat.seenVersion())) {
                 planning.noteNewReport();
             }
+            log.commit(Calendar.noticeFailedAudit(state(), report));
         }
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));

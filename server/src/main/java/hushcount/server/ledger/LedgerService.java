@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.catalogue.LocalFiles;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's ledgers: joins their parts, and has the thread that keeps the right copies and may wait for the disk. {@link
@@ -52,6 +54,7 @@ public final class LedgerService implements AutoCloseable {
     private final Lease lease;
     private final Horizon horizon;
     private final Capacity capacity;
+    private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
     private final LoadGuard loads;
@@ -90,6 +93,7 @@ public final class LedgerService implements AutoCloseable {
 
         this.env = env;
         this.cluster = cluster;
+        auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
         horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
@@ -139,6 +143,10 @@ public final class LedgerService implements AutoCloseable {
         return intake.answer(request);
     }
 
+    public @Nullable FailedAudit failedAudit() {
+        return auditAlarm.raised();
+    }
+
     public DeltaFeed feed() {
         return feed;
     }
@@ -152,8 +160,9 @@ public final class LedgerService implements AutoCloseable {
     /** Whether a copy is reading its own files. Only one with a leader counts, since no other is sure to finish. */
     public boolean isLoading() {
         return copies.values().stream()
-                .anyMatch(copy -> copy.replica.status().role() == ReplicaStatus.Role.LOADING
-                        && copy.leader().isPresent());
+                .anyMatch(copy ->
+                        (copy.replica.status().role() == ReplicaStatus.Role.LOADING || !copy.replica.hasCheckedFiles())
+                                && copy.leader().isPresent());
     }
 
     /** See {@link NodeReport#roomBytes}. */
@@ -239,6 +248,7 @@ public final class LedgerService implements AutoCloseable {
                 .filter(copy -> copy.inMemory().isPresent())
                 .toList());
         divideMemory();
+        auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
         if (view == null) {
@@ -357,6 +367,13 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void filesGrew() {
             once.ifPresent(JudgingOnce::filesGrew);
+        }
+
+        @Override
+        public void auditFailed(FailedAudit failure) {
+            auditAlarm.raise(failure);
+            cluster.reportSoon();
+            auditAlarm.save();
         }
 
         @Override

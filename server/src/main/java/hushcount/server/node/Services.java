@@ -137,7 +137,7 @@ public final class Services implements AutoCloseable {
                     wallClock,
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
-                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap)));
+                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap), files));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,
@@ -187,7 +187,8 @@ public final class Services implements AutoCloseable {
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),
                 ledger.report(),
-                counter.report());
+                counter.report(),
+                ledger.failedAudit());
     }
 
     /** Spares the groups an election, and this node a wait for a dead peer when it returns. */

@@ -53,10 +53,6 @@ public final class KnownKeysDrafter {
         this.heap = heap;
     }
 
-    public LocalFiles files() {
-        return files;
-    }
-
     /** On the controller's thread. It stops the draft before, and begins once that has let go. Cancelling stops it too. */
     CompletableFuture<Choice> draft(View view, Parameters parameters, int day, View.Standing before) {
         CompletableFuture<Choice> result = new CompletableFuture<>();

@@ -101,6 +101,7 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
         if (image != null) {
             image.file().writeTo(out);
             Ranges.write(image.range(), out);
+            out.writeVarint(image.minute());
         }
         out.writeVarint(slot.idFiles().size());
         slot.idFiles().forEach(ids -> ids.writeTo(out));
@@ -112,7 +113,8 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
         return new SlotFiles(
                 Ranges.read(in),
                 in.readBoolean()
-                        ? new SlotFiles.Image(StoredFile.readFrom(in, StoredFile.Kind.IMAGE), Ranges.read(in))
+                        ? new SlotFiles.Image(
+                                StoredFile.readFrom(in, StoredFile.Kind.IMAGE), Ranges.read(in), in.readVarint())
                         : null,
                 Stream.generate(() -> IdFile.readFrom(in))
                         .limit(in.readCount())

@@ -14,7 +14,7 @@ final class Listeners {
 
     /** The likely number of a listener, or {@link #ABSENT}. Only {@link #find} is sure. */
     static int guess(Region region, long indexHash) {
-        return region.listenerIndex.guess(indexHash, region.listeners);
+        return region.listenerIndex.guess(indexHash);
     }
 
     /** For an absent listener it adds lines that are of no use, which costs less than a branch. */
@@ -36,11 +36,15 @@ final class Listeners {
     private static int search(Region region, long hash, int tag) {
         NumberIndex index = region.listenerIndex;
         long indexHash = indexHash(region, hash, tag);
-        for (long cell = index.home(indexHash); ; cell = index.next(cell)) {
-            cell = index.seek(cell, indexHash);
-            int listener = index.number(cell);
-            if (listener == ABSENT || Head.is(region.head(listener), hash, tag)) {
-                return listener;
+        for (long bucket = index.home(indexHash); ; bucket = index.next(bucket)) {
+            for (long matches = NumberIndex.matches(bucket, indexHash); matches != 0; matches &= matches - 1) {
+                int listener = NumberIndex.number(bucket, matches);
+                if (Head.is(region.head(listener), hash, tag)) {
+                    return listener;
+                }
+            }
+            if (!NumberIndex.isFull(bucket)) {
+                return ABSENT;
             }
         }
     }

@@ -15,7 +15,7 @@ final class Prefetcher {
     final int[] guesses = new int[SlotJudge.CAPACITY];
 
     private final Precision[] precisions;
-    private final Lines lines = new Lines(4 * SlotJudge.CAPACITY);
+    private final Lines lines = new Lines(5 * SlotJudge.CAPACITY);
 
     // For each event that has a slot.
     private final int[] places = new int[SlotJudge.CAPACITY];
@@ -53,7 +53,7 @@ final class Prefetcher {
                 places[count] = event;
                 regions[count] = region;
                 hashes[count] = Listeners.indexHash(region, listenerHash, events.listenerTags[event]);
-                lines.add(IdFilter.line(region, IdFilter.hash(listenerHash, events.fingerprints[event])));
+                region.filter.list(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
                 lines.add(region.listenerIndex.home(hashes[count++]));
             }
         }
@@ -93,7 +93,7 @@ final class Prefetcher {
             int length = Head.listLength(account);
             lines.add(regions[at].playIndex.home(hashes[at]));
             if (Head.hasCompactList(account)) {
-                lines.add(CompactList.blockStart(list, length, CompactList.likelyBlock(length, plays[at])));
+                CompactList.listBlockStarts(list, length, plays[at], lines);
             } else {
                 int place = ExactList.likelyPlace(length, plays[at]);
                 lines.add(ExactList.address(list, Math.max(0, place - EXACT_REACH)));
@@ -105,8 +105,7 @@ final class Prefetcher {
 
     private void listRecentPlays() {
         for (int at = 0; at < count; at++) {
-            Region region = regions[at];
-            lines.add(region.recentPlay(region.playIndex.guess(hashes[at], region.indexedPlays)));
+            RecentPlays.listRecord(regions[at], hashes[at], lines);
         }
     }
 

@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
  * header | id filter | lists | heads | index of listeners | index of recent plays | recent plays
  * </pre>
  *
- * The filter and the lists are most of a slot, and keep their size until it is repacked into another region. The other
+ * The filter and the lists are most of a slot, and as a rule keep their size until it is repacked into another region. The other
  * parts grow into address space that is reserved behind them, and takes no memory until it is used.
  */
 final class Region implements AutoCloseable {
@@ -23,12 +23,11 @@ final class Region implements AutoCloseable {
 
     final int keys;
     final int headBytes;
-    final int filterLines;
+    final IdFilter filter;
     final NumberIndex listenerIndex = new NumberIndex();
     final NumberIndex playIndex = new NumberIndex();
 
     // The parts' addresses. They change when the region grows.
-    long filter;
     long lists;
     long heads;
     long recentPlays;
@@ -56,26 +55,30 @@ final class Region implements AutoCloseable {
     private long limit;
 
     /** Takes over pages that hold zeros or an image. The caller sets the sizes of the parts, and then calls {@link #locate}. */
-    Region(HugePages pages, int keys, int filterLines) {
+    Region(HugePages pages, int keys, IdFilter filter) {
         this.pages = pages;
         this.keys = keys;
         this.headBytes = Head.bytes(keys);
-        this.filterLines = filterLines;
+        this.filter = filter;
         locate();
     }
 
     /** A region without listeners, which has room for so many bytes after its filter. */
-    static Region empty(int keys, int filterLines, long furtherBytes) {
-        long bytes = HEADER_BYTES + (long) Memory.LINE_BYTES * filterLines;
-        return new Region(reserve(bytes + furtherBytes, bytes), keys, filterLines);
+    static Region empty(int keys, IdFilter filter, long furtherBytes) {
+        long bytes = HEADER_BYTES + filter.bytes();
+        return new Region(reserve(bytes + furtherBytes, bytes), keys, filter);
     }
 
     /** @param usedBytes how many are sure to be used, so that huge pages waste little on them */
     static HugePages reserve(long mostBytes, long usedBytes) {
-        return new HugePages(2 * mostBytes + LEAST_RESERVE_BYTES, hugeBytes(usedBytes));
+        return new HugePages(2 * mostBytes + LEAST_RESERVE_BYTES, advisedBytes(usedBytes));
     }
 
-    /** A large region's last huge page is taken whole. The index of recent plays will lie there, which is read at random. */
+    /** A large region also grows by huge pages, since the faults of small ones cost more than filling them does. */
+    private static long advisedBytes(long usedBytes) {
+        return usedBytes < LARGE_BYTES ? usedBytes : Long.MAX_VALUE;
+    }
+
     private static long hugeBytes(long usedBytes) {
         return usedBytes < LARGE_BYTES ? usedBytes : Memory.roundUp(usedBytes, HugePages.BYTES);
     }
@@ -83,8 +86,8 @@ final class Region implements AutoCloseable {
     /** Works out the parts' addresses from their sizes. */
     void locate() {
         limit = start() + pages.memory().byteSize();
-        filter = start() + HEADER_BYTES;
-        lists = filter + (long) Memory.LINE_BYTES * filterLines;
+        filter.place(start() + HEADER_BYTES);
+        lists = filter.start() + filter.bytes();
         heads = Memory.roundUp(lists + listBytes, Memory.LINE_BYTES);
         listenerIndex.place(Memory.roundUp(head(listenerRoom), Memory.LINE_BYTES), listenerRoom);
         playIndex.place(listenerIndex.end(), playRoom);
@@ -113,7 +116,7 @@ final class Region implements AutoCloseable {
 
     /** The memory that the system has had to provide. */
     long residentBytes() {
-        return Memory.roundUp(Math.max(usedBytes(), hugeBytes(playIndex.end() - start())), PAGE_BYTES);
+        return Memory.roundUp(hugeBytes(usedBytes()), PAGE_BYTES);
     }
 
     MemorySegment used() {
@@ -122,12 +125,22 @@ final class Region implements AutoCloseable {
 
     /** Says that the memory up to this address will be filled. */
     void expectUseUpTo(long address) {
-        pages.preferHugePages(address - start());
+        pages.preferHugePages(advisedBytes(address - start()));
     }
 
     void makeRoomForPlays(int count) {
         if (recentPlay(plays + count) > limit) {
             moveToNewPages(usedBytes(), recentPlay(plays + count) - start());
+        }
+    }
+
+    void makeRoomForIds(int count) {
+        while (filter.room < count) {
+            long oldBytes = usedBytes();
+            long oldOffset = lists - start();
+            filter.addLayer();
+            moveEnd(oldBytes, oldOffset);
+            Memory.clear(start() + oldOffset, lists - start() - oldOffset);
         }
     }
 
@@ -156,7 +169,7 @@ final class Region implements AutoCloseable {
         if (recentPlay(plays) > limit) {
             moveToNewPages(oldBytes, usedBytes());
         } else {
-            expectUseUpTo(start() + hugeBytes(playIndex.end() - start()));
+            expectUseUpTo(recentPlay(plays));
         }
         Memory.copy(start() + oldOffset, recentPlay(plays) - (oldBytes - oldOffset), oldBytes - oldOffset);
     }

@@ -17,6 +17,7 @@ import hushcount.server.raft.run.RatisRun;
 import hushcount.server.raft.run.ReplicaParts;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.ReplicaStanding;
+import hushcount.server.store.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,6 +123,10 @@ final class Supervisor {
         return Optional.ofNullable(watch).map(FileWatch::problem).orElse("");
     }
 
+    void checkFilesSoon() {
+        Optional.ofNullable(watch).ifPresent(FileWatch::readSoon);
+    }
+
     GroupView view() {
         return view;
     }
@@ -181,7 +187,16 @@ final class Supervisor {
                             List.of(backOff.multipliedBy(2), tuning.patience().dividedBy(2)));
                 }
             }
+            boolean wasSound = run().isPresent() && damage().isEmpty();
             stopRun();
+            if (wasSound) {
+                files.stateFileCheck().noteOrderlyStop();
+            }
+        } catch (IOException e) {
+            LOGGER.debug(
+                    "Group {} will check its files after the next start",
+                    parts.link().groupId(),
+                    e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -380,6 +395,10 @@ final class Supervisor {
         }
         problem = message;
         metrics.failures().inc();
+        if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+                .anyMatch(DamagedFileException.class::isInstance)) {
+            files.stateFileCheck().suspectDamage();
+        }
         finishOverride(done -> done.completeExceptionally(cause));
         stopRun();
         if (owesTestimonyFromFiles) {
