@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
@@ -335,9 +336,7 @@ class ControllerLeaderTest implements Peers {
                                 PaperCluster.START.toEpochMilli(),
                                 () -> replica.machine.state().progress()),
                         null,
-                        null,
-                        null),
-                roster);
+                        null, null, _ -> Optional.empty()), roster);
     }
 
     /** Every counter reports that it has closed the next minute, and then that it has saved what was agreed. */

@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.server.control.link.RosterKeeper;
@@ -100,10 +101,7 @@ class ControllerServiceTest {
                 new Host(replica),
                 new ControllerCopies(new NodeDirectory(directory), () -> null),
                 rosters,
-                clock,
-                null,
-                null,
-                null);
+                clock, null, null, null, _ -> Optional.empty());
     }
 
     private RosterKeeper rosters(Peers peers) throws IOException {
