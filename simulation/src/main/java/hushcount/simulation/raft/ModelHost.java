@@ -99,11 +99,6 @@ public final class ModelHost implements RaftHost {
     }
 
     @Override
-    public boolean isSeeded(long groupId) throws IOException {
-        return StoredReplica.isSeeded(files(groupId));
-    }
-
-    @Override
     public void expectNew(long groupId) throws IOException {
         if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {
             files(groupId).markUnborn();
