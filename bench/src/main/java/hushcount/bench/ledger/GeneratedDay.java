@@ -1,5 +1,12 @@
 package hushcount.bench.ledger;
 
+import java.nio.file.Path;
+import java.io.IOException;
+import hushcount.privacy.WatchList;
+import hushcount.generator.Release;
+import hushcount.generator.Discography;
+import hushcount.server.catalogue.CatalogueWriter;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.generator.EventType;
 import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
@@ -93,13 +100,42 @@ final class GeneratedDay {
         };
     }
 
+    /** The back catalogue, and the day's releases as if it were that day since 1970. */
+    static CheckedFile writeCatalogue(Shape shape, int day, Path file) throws IOException {
+        Discography discography = new Model(shape, 1).discography().orElseThrow();
+        try (CatalogueWriter out = new CatalogueWriter(file, "track")) {
+            for (int track = 0; track < discography.oldTracks(); track++) {
+                describe(discography, track, "1999", out);
+            }
+            for (Release release : discography.releases(0)) {
+                for (int place = 0; place < release.tracks(); place++) {
+                    describe(discography, release.firstTrack() + place, WatchList.timeOf((long) day * Tree.MINUTES + release.minute()), out);
+                }
+            }
+            out.finish();
+        }
+        return CheckedFile.open(file, () -> {});
+    }
+
+    private static void describe(Discography discography, int track, String released, CatalogueWriter out) throws IOException {
+        for (int artist : new int[] {discography.artistOf(track), discography.guestOf(track)}) {
+            if (artist != Discography.NO_GUEST) {
+                out.add(List.of(trackId(track), "Track " + track, "Artist " + artist, "Album " + discography.albumOf(track), "Label " + discography.labelOf(track), released));
+            }
+        }
+    }
+
     /** Tracks have ids of 22 characters. */
+    private static String trackId(long track) {
+        return "4uLU6hMCjMI75" + (100_000_000 + track);
+    }
+
     static void write(long event, long id, long timeMillis, List<String> fields, EventBatch.Writer batch) {
         batch.add(listenerHash(event), listener(event), id, timeMillis);
         for (String field : fields) {
             batch.value(
                     switch (field) {
-                        case "track" -> "4uLU6hMCjMI75" + (100_000_000 + (event & bitsOf(field)));
+                        case "track" -> trackId(event & bitsOf(field));
                         case "region" -> "R" + (event >>> REGION_SHIFT & 0xff);
                         default -> TYPES.get((int) (event >>> TYPE_SHIFT & 3)).text();
                     });

@@ -1,5 +1,8 @@
 package hushcount.bench.ledger;
 
+import java.util.Optional;
+import hushcount.server.settings.SettingsToml;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.bench.Figures;
 import hushcount.formats.Minutes;
 import hushcount.generator.Shape;
@@ -44,6 +47,7 @@ import picocli.CommandLine.Option;
         description = "A day's processor time, memory and disk over a ledger shard's three copies.")
 public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
     static final int DAY = 20_517;
+ private static final String CATALOGUE = "catalogue";
 
     /** After so much log, a replica takes a snapshot. */
     private static final long LOGGED_BYTES_A_SNAPSHOT = 32 << 20;
@@ -59,7 +63,9 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
         TIDEWELL(Shape.TIDEWELL, new Caps(8700, 16, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS)),
         /** Under caps that refuse little, with exact charges. */
         TIDEWELL_EXACT(Shape.TIDEWELL, new Caps(16_000, 100, 0, Repeats.EXACT, SelfSetting.WITHOUT_HINTS)),
-        ORDINARY(Shape.REALISTIC, Caps.DEFAULT),
+        /** The one kind that has a catalogue. */
+ TIDEWELL_FANS(Shape.TIDEWELL_FANS, TIDEWELL.caps),
+ ORDINARY(Shape.REALISTIC, Caps.DEFAULT),
         /** Every listener has one event. */
         SINGLE(Shape.REALISTIC, Caps.DEFAULT);
 
@@ -80,7 +86,10 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
             description = "Add rollups by track, by track and type, and by track, region and type.")
     private boolean rollups;
 
-    @Option(names = "--events", description = "Events in the day, roughly.")
+    @Option(names = "--rollups-of", description = "For tidewell_fans: take the rollups and the watch list of this settings file.")
+ private @Nullable Path settingsFile;
+
+ @Option(names = "--events", description = "Events in the day, roughly.")
     private long events = 50_000_000;
 
     @Option(names = "--entry", description = "The most events in an entry.")
@@ -102,16 +111,16 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
     @Override
     public Integer call() throws IOException {
         var day = new GeneratedDay(kind.shape, events, kind == Kind.SINGLE ? 1 : Integer.MAX_VALUE);
-        Calibration calibration = Calibration.of(Parameters.of(
-                        2, 1e-9, Lookups.ANY, kind.caps, List.of("track", "region"), rollups ? ROLLUPS : List.of())
-                .withEstimation(Parameters.DEFAULT.estimation()));
+        Calibration calibration = Calibration.of(parameters());
         Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
         Origin origin = new Origin(Minutes.firstOf(DAY), 0, List.of(new Origin.Shard(1, HashRange.ALL)));
         Path folder = keep != null ? Files.createDirectory(keep) : Files.createTempDirectory("hushcount-bench-");
-        try (var copies = new ThreeCopies(genesis, origin, folder, !leaderOnly)) {
+        try (CheckedFile catalogue = settingsFile == null ? null : GeneratedDay.writeCatalogue(kind.shape, DAY, folder.resolve(CATALOGUE));
+ var copies = new ThreeCopies(genesis, origin, folder, !leaderOnly, _ -> Optional.ofNullable(catalogue))) {
             var losses = new Losses(calibration, sample);
             play(day, calibration, copies, losses, folder.resolve("leader"));
-            figures(day, copies).put("lost_share_by_key", losses.shares()).print();
+            // The comparison knows only plain rollups.
+ figures(day, copies).put("lost_share_by_key", catalogue == null ? losses.shares() : losses.shares().subList(0, 1)).print();
         } finally {
             if (keep == null) {
                 Directories.deleteTree(folder);
@@ -120,10 +129,17 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
         return 0;
     }
 
+    private Parameters parameters() throws IOException {
+        Settings settings = settingsFile == null ? null : SettingsToml.parse(Files.readString(settingsFile));
+        List<KeySpec> chosen = settings != null ? settings.privacy().rollups() : rollups ? ROLLUPS : List.of();
+        Parameters parameters = Parameters.of(2, 1e-9, Lookups.ANY, kind.caps, List.of("track", "region"), chosen).withEstimation(Parameters.DEFAULT.estimation());
+        return settings == null ? parameters : settings.watch().addTo(parameters, "track");
+    }
+
     private void play(GeneratedDay day, Calibration calibration, ThreeCopies copies, Losses losses, Path leaderFolder)
             throws IOException {
         List<DayRules> news =
-                List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0));
+                List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0, 0, false, settingsFile == null ? null : CATALOGUE));
         List<String> fields = calibration.parameters().fields();
         SplittableRandom ids = new SplittableRandom(2);
         long loggedAtSnapshot = 0;

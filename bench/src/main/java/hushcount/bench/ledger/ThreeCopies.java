@@ -1,5 +1,6 @@
 package hushcount.bench.ledger;
 
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.bench.Figures;
 import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
@@ -40,6 +41,7 @@ final class ThreeCopies implements AutoCloseable {
     long loggedBytes;
 
     private final Genesis genesis;
+ private final LocalFiles shared;
     private final Deque<byte[]> proposed = new ArrayDeque<>();
     private final List<Copy> copies = new ArrayList<>();
 
@@ -60,7 +62,8 @@ final class ThreeCopies implements AutoCloseable {
         void run() throws IOException;
     }
 
-    ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers) throws IOException {
+    ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers, LocalFiles shared) throws IOException {
+ this.shared = shared;
         this.genesis = genesis;
         leader = new Copy(origin, folder.resolve("leader"), InlineHost.ROOM_FOR_ALL_SLOTS);
         cold = new Copy(origin, folder.resolve("cold"), 0);
@@ -102,7 +105,7 @@ final class ThreeCopies implements AutoCloseable {
         private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
 
         private Copy(Origin origin, Path folder, long allowance) throws IOException {
-            host = new InlineHost(proposed::add, allowance);
+            host = new InlineHost(proposed::add, allowance, shared);
             snapshot = folder.resolve("snapshot");
             committed = Committed.empty(genesis, origin, origin.shards().getFirst());
             files = ShardFiles.empty(
