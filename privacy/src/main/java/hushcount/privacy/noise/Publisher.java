@@ -1,5 +1,6 @@
 package hushcount.privacy.noise;
 
+import java.util.Arrays;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
@@ -69,10 +70,6 @@ public final class Publisher {
         return this;
     }
 
-    Salts salts() {
-        return salts;
-    }
-
     /** The published count of any key, played or not. In a minute in which the key has no release it is 0, whatever the count. */
     public long publish(byte[] key, int offset, int length, int minute, long exactCount) {
         deriveNoise(key, offset, length, minute, minute);
@@ -84,6 +81,22 @@ public final class Publisher {
         deriveNoise(key, offset, length, first, last);
         for (int minute = first; minute <= last; minute++) {
             counts[minute] = shows(minute) ? counts[minute] + noise[minute] : 0;
+        }
+    }
+
+    /** The same for counts by position among some minutes, which must not fall. */
+    void publishAt(byte[] key, int[] minutes, long[] counts) {
+        if (calibration.publishing(KeyCodec.keyIndex(key, 0)) != Publishing.MINUTELY) {
+            deriveNoise(key, 0, key.length, minutes[0], minutes[minutes.length - 1]);
+            Arrays.setAll(counts, i -> shows(minutes[i]) ? counts[i] + noise[minutes[i]] : 0);
+            return;
+        }
+        Objects.checkFromToIndex(minutes[0], minutes[minutes.length - 1] + 1, Tree.MINUTES);
+        gaussians.select(key, 0, key.length);
+        tree.derive(gaussians, salts, minutes, unscaled);
+        double scale = calibration.scale(KeyCodec.keyIndex(key, 0));
+        for (int i = 0; i < minutes.length; i++) {
+            counts[i] += Math.round(scale * unscaled[minutes[i]]);
         }
     }
 

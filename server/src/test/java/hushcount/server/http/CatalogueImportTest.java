@@ -102,7 +102,9 @@ class CatalogueImportTest extends WithStagedNode {
     void idsGoWithTheirArtistsInOrder() throws Exception {
         store("?split_artist=%7C", "track,artist,artist_id\nhit,Ada|Bo|Bo,a1|b1|b2");
 
-        assertThat(groups("artist_id&artist=Bo")).containsExactly("b1", "b2");
+        assertThat(groups("artist_id")).containsExactly("a1", "b1", "b2");
+ assertThat(node.get("/v1/counts?artist=Bo&artist_id=b2&region=US").status()).isEqualTo(200);
+ assertThat(node.get("/v1/counts?artist=Ada&artist_id=b2&region=US").status()).isEqualTo(404);
     }
 
     @Test
