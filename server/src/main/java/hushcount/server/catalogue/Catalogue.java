@@ -43,7 +43,10 @@ public final class Catalogue {
 
     static final int VERSION = 2;
 
-    /** Rows of version 1 have no ids. */
+    /** A first guess at a place in an index is off by about the root of its size, and each better one by the root of that. */
+ private static final int BETTER_GUESSES = 2;
+
+ /** Rows of version 1 have no ids. */
     private static final int DETAILS_OF_VERSION_1 = 5;
 
     interface Bytes {
@@ -269,6 +272,9 @@ public final class Catalogue {
     /** Hashes are spread evenly, so the search starts where this one should lie, and touches few pages. */
     private int firstAtLeast(int index, int hash) {
         int low = (int) ((((long) hash - Integer.MIN_VALUE) * rows()) >>> Integer.SIZE);
+        for (int guess = 0; guess < BETTER_GUESSES && low < rows(); guess++) {
+            low = Math.clamp(low + ((((long) hash - hashAt(index, low)) * rows()) >> Integer.SIZE), 0, rows());
+        }
         int high = low;
         for (int step = 1; low > 0 && hashAt(index, low - 1) >= hash; step *= 2) {
             high = low - 1;
@@ -300,8 +306,10 @@ public final class Catalogue {
 
     private Row rowAt(int offset) {
         List<String> cells = new ArrayList<>(1 + DETAILS.size());
-        for (int at = offset; cells.size() <= storedDetails; at = skip(file, at, 1)) {
-            cells.add(new String(cell(file, at, 0), UTF_8));
+        for (int at = offset; cells.size() <= storedDetails; ) {
+            byte[] text = cell(file, at, 0);
+            cells.add(new String(text, UTF_8));
+            at += Character.BYTES + text.length;
         }
         cells.addAll(Collections.nCopies(DETAILS.size() - storedDetails, ""));
         return new Row(cells.getFirst(), cells.subList(1, cells.size()));

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.server.catalogue.ItemCredits;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
@@ -36,13 +37,19 @@ public final class RollupKeys {
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Rollup(int keyIndex, boolean fromCatalogue, boolean isWatchList, Field[] fields) {}
+    private record Rollup(int keyIndex, int columns, boolean isWatchList, Field[] fields) {}
 
-    private final DayRules rules;
+    
+ private final DayRules rules;
     private final BlockKeys keys;
     private final FrozenCatalogues catalogues;
     private final boolean areAllPlain;
-    private final Credits.@Nullable OfItem[] creditsOfEvent;
+    
+// By event.
+ private final int[] itemStarts;
+ private final int[] itemEnds;
+ private final int[] places;
+ private final byte[][] creditsOfEvent;
 
     private @Nullable Credits credits;
     private List<String> batchFields = List.of();
@@ -54,7 +61,10 @@ public final class RollupKeys {
         this.keys = keys;
         this.catalogues = catalogues;
         areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
-        creditsOfEvent = new Credits.OfItem[mostEvents];
+        itemStarts = new int[mostEvents];
+ itemEnds = new int[mostEvents];
+ places = new int[mostEvents];
+ creditsOfEvent = new byte[mostEvents][0];
     }
 
     public void turnTo(List<String> fields) {
@@ -88,31 +98,45 @@ public final class RollupKeys {
                                     .toArray(byte[][]::new));
                 })
                 .toArray(Field[]::new);
-        return new Rollup(keyIndex, !rule.fromCatalogue().isEmpty(), rule.publishing() == Publishing.WATCHED, fields);
+        return new Rollup(keyIndex, rule.fromCatalogue().size(), rule.publishing() == Publishing.WATCHED, fields);
     }
 
     /** Looks some of the block's events up in the catalogue, and makes their keys of turn 0. */
     public void make(int from, int to) {
-        for (int event = from; event < to && rules.catalogue() != null; event++) {
-            creditsOfEvent[event] = lookUp(event);
-            makeTurn(event, 0);
+        if (rules.catalogue() == null) {
+            return;
+        }
+        Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
+        if (credits != null) {
+            lookUp(credits, from, to);
+            for (int event = from; event < to; event++) {
+                makeTurn(event, 0);
+            }
         }
     }
 
-    private Credits.@Nullable OfItem lookUp(int event) {
+    private void lookUp(Credits known, int from, int to) {
+        byte[] bytes = keys.array();
+        for (int event = from; event < to; event++) {
+            itemStarts[event] = keys.valueOffset(event, itemPlace);
+            itemEnds[event] = KeyCodec.fieldOffset(bytes, itemStarts[event] - 1, 1);
+            places[event] = Credits.placeOf(bytes, itemStarts[event], itemEnds[event]);
+        }
+        for (int event = from; event < to; event++) {
+            creditsOfEvent[event] = known.guess(places[event]);
+        }
         try {
-            return credits == null
-                    ? null
-                    : credits.of(
-                            keys.array(), keys.valueOffset(event, itemPlace), keys.valueOffset(event, itemPlace + 1));
+            for (int event = from; event < to; event++) {
+                creditsOfEvent[event] = known.of(bytes, itemStarts[event], itemEnds[event], creditsOfEvent[event]);
+            }
         } catch (CheckedFile.UnreadableException beingReplaced) {
-            return null;
+            Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
         }
     }
 
     /** Whether the event must wait until this node has a sound copy of the catalogue. */
     public boolean lacksCatalogueFor(int event) {
-        return rules.catalogue() != null && creditsOfEvent[event] == null;
+        return rules.catalogue() != null && creditsOfEvent[event].length == 0;
     }
 
     /** At least 1. */
@@ -127,11 +151,11 @@ public final class RollupKeys {
     /** Puts the event's keys of a turn in the place of its earlier ones. */
     public void makeTurn(int event, int turn) {
         for (Rollup rollup : rollups) {
-            if (rollup.fromCatalogue && turn < keysIn(rollup, event)) {
+            if (rollup.columns > 0 && turn < keysIn(rollup, event) && passesFilter(rollup, event, turn)) {
                 ByteWriter key = keys.beginKey(rollup.keyIndex, event);
                 for (Field field : rollup.fields) {
-                    byte[] bytes = bytesOf(field, rollup, event, turn);
-                    int from = offsetOf(field, bytes, event);
+                    byte[] bytes = bytesOf(field, event);
+                    int from = offsetOf(field, rollup, event, turn);
                     key.writeRaw(bytes, from, KeyCodec.fieldOffset(bytes, from - 1, 1) - from);
                 }
                 keys.endKey(rollup.keyIndex, event);
@@ -157,15 +181,15 @@ public final class RollupKeys {
     }
 
     private boolean isWatched(int event, int turn, int ownMinute, int minute) {
-        long release = Objects.requireNonNull(creditsOfEvent[event]).releaseMinutes()[turn];
+        long release = ItemCredits.releaseMinute(creditsOfEvent[event], turn);
         return ownMinute >= release && minute < release + WatchList.MINUTES;
     }
 
     private boolean passesFilter(Rollup rollup, int event, int turn) {
         for (Field field : rollup.fields) {
             if (field.allowed.length > 0) {
-                byte[] bytes = bytesOf(field, rollup, event, turn);
-                if (!field.allows(bytes, offsetOf(field, bytes, event))) {
+                byte[] bytes = bytesOf(field, event);
+                if (!field.allows(bytes, offsetOf(field, rollup, event, turn))) {
                     return false;
                 }
             }
@@ -174,17 +198,17 @@ public final class RollupKeys {
     }
 
     private int keysIn(Rollup rollup, int event) {
-        Credits.OfItem ofItem = creditsOfEvent[event];
-        return !rollup.fromCatalogue ? 1 : ofItem == null ? 0 : ofItem.parts()[rollup.keyIndex].length;
+        byte[] ofItem = creditsOfEvent[event];
+        return rollup.columns == 0 ? 1 : ofItem.length == 0 ? 0 : ItemCredits.keys(ofItem, rollup.keyIndex);
     }
 
-    private byte[] bytesOf(Field field, Rollup rollup, int event, int turn) {
+    private byte[] bytesOf(Field field, int event) {
+        return field.fromCatalogue ? creditsOfEvent[event] : keys.array();
+    }
+
+    private int offsetOf(Field field, Rollup rollup, int event, int turn) {
         return field.fromCatalogue
-                ? Objects.requireNonNull(creditsOfEvent[event]).parts()[rollup.keyIndex][turn]
-                : keys.array();
-    }
-
-    private int offsetOf(Field field, byte[] bytes, int event) {
-        return field.fromCatalogue ? KeyCodec.fieldOffset(bytes, 0, field.place) : keys.valueOffset(event, field.place);
+                ? ItemCredits.valueOffset(creditsOfEvent[event], rollup.keyIndex, turn * rollup.columns + field.place)
+                : keys.valueOffset(event, field.place);
     }
 }
