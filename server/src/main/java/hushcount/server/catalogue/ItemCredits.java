@@ -70,7 +70,8 @@ public final class ItemCredits {
     }
 
     static boolean areOf(byte[] credits, byte[] bytes, int from, int to) {
-        return Arrays.equals(credits, ITEM, Math.min(credits.length, ITEM + to - from), bytes, from, to);
+        int end = ITEM + to - from;
+ return end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to);
     }
 
     /** How many keys the item has in a rollup from the catalogue. */

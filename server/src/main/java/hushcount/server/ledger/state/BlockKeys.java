@@ -90,11 +90,10 @@ public final class BlockKeys {
         return bytes.writeByte(key);
     }
 
-    void endKey(int key, int event) {
-        lengths[key][event] = bytes.size() - starts[key][event];
-        hashes[key][event] =
-                SipHash.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
-    }
+    /** It needs no hash of the whole key, which {@link FieldHasher} takes only on a day without rollups. */
+ void endKey(int key, int event) {
+ lengths[key][event] = bytes.size() - starts[key][event];
+}
 
     private void useValues(int size) {
         int[] keyStarts = starts[0];
