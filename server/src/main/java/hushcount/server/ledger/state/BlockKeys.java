@@ -69,7 +69,8 @@ public final class BlockKeys {
     public void hashFields(CompiledDayRules book, FieldHasher fields, int from, int to, long[][] out) {
         for (int key = 0; key < book.keyCount(); key++) {
             for (int event = from; event < to; event++) {
-                out[key][event] = fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
+                // A rollup from the catalogue that has no key for the event has only its index here.
+ out[key][event] = lengths[key][event] == 1 ? 0 : fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
             }
         }
     }
