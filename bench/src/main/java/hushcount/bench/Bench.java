@@ -45,8 +45,6 @@ import picocli.CommandLine.ScopeType;
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
             JudgingOnceBenchmark.class,
-            LedgerBenchmark.class,
-            ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
