@@ -2,6 +2,8 @@ package hushcount.server.ledger.protocol;
 
 import static hushcount.server.ledger.Fixtures.GENESIS;
 
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
@@ -46,6 +48,8 @@ final class SimulatedCopy implements AutoCloseable {
     int applied;
 
     long allowance = Long.MAX_VALUE / 4;
+
+ LocalFiles sharedFiles = _ -> Optional.empty();
 
     private final Path directory;
     private final Origin origin;
@@ -180,6 +184,11 @@ final class SimulatedCopy implements AutoCloseable {
         }
 
         @Override
+ public FrozenCatalogues catalogues() {
+ return new FrozenCatalogues(id -> sharedFiles.content(id));
+}
+
+ @Override
         public long randomLong() {
             return random.nextLong();
         }
