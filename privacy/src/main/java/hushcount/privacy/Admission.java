@@ -124,7 +124,9 @@ public final class Admission {
             tallyCounted(0, fingerprint, listenerHash, sink);
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
-            if ((countedKeys >>> rollup & 1) != 0) { tallyCounted(rollup, fingerprint, listenerHash, sink); } else if (followsMainKey(rollup)) {
+            if ((countedKeys >>> rollup & 1) != 0) {
+                tallyCounted(rollup, fingerprint, listenerHash, sink);
+            } else if (followsMainKey(rollup)) {
                 tally(rollup, tierOfCapped(rollup, fingerprint), sink);
             }
         }

@@ -1,6 +1,5 @@
 package hushcount.privacy.noise;
 
-import java.util.Arrays;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
@@ -8,6 +7,7 @@ import hushcount.privacy.Publishing;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,10 @@
 package hushcount.server.ledger.protocol;
 
+import static hushcount.server.ledger.Fixtures.DAY;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static hushcount.server.ledger.Fixtures.DAY;
-import static hushcount.server.ledger.Fixtures.GENESIS;
-import static hushcount.server.ledger.Fixtures.NOON;
-import hushcount.server.ledger.Fixtures;
-import hushcount.server.ledger.Fixtures.Event;
+
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -17,6 +14,7 @@ import hushcount.privacy.Tallies;
 import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.CatalogueWriter;
 import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.SettingsToml;
 import hushcount.wire.ByteReader;
@@ -44,7 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A real leader, with tiny slots and files, against a plain model of the rollups from the catalogue and of the watch list. */
 class RollupKeysTest implements Request.Reply {
-    private static final Parameters PARAMETERS = new WatchList(0.1, 5).addTo(SettingsToml.parse("""
+    private static final Parameters PARAMETERS =
+            new WatchList(0.1, 5).addTo(SettingsToml.parse("""
             estimate.share = 0
             caps = { points = 30, per_key = 2 }
             rollups = [
@@ -80,7 +79,8 @@ class RollupKeysTest implements Request.Reply {
             out.finish();
         }
         catalogue = CheckedFile.open(directory.resolve("catalogue"), () -> {});
-        leader = new SimulatedCopy(directory, Fixtures.origin(MIDNIGHT - 200, 0), (_, _, entry) -> proposed.add(entry), random);
+        leader = new SimulatedCopy(
+                directory, Fixtures.origin(MIDNIGHT - 200, 0), (_, _, entry) -> proposed.add(entry), random);
         leader.sharedFiles = _ -> Optional.of(catalogue);
     }
 
@@ -92,7 +92,9 @@ class RollupKeysTest implements Request.Reply {
 
     /** From none, for a track that the catalogue lacks, to three. Some names take two bytes for their length. */
     private static List<String> artistsOf(int track) {
-        return IntStream.range(0, track % 4).mapToObj(place -> "é".repeat(1 + (track + place) % 11 * 12)).toList();
+        return IntStream.range(0, track % 4)
+                .mapToObj(place -> "é".repeat(1 + (track + place) % 11 * 12))
+                .toList();
     }
 
     private static int releaseOf(int track) {
@@ -105,20 +107,27 @@ class RollupKeysTest implements Request.Reply {
         for (int now = MIDNIGHT - 200; now < MIDNIGHT + 80; now += 4) {
             List<Play> plays = new ArrayList<>();
             for (int event = 0; event < 100; event++) {
-                sent.add(new Play(random.nextInt(60), random.nextLong(), now + random.nextInt(-10, 6), random.nextInt(TRACKS), random.nextBoolean() ? "play" : "save"));
+                sent.add(new Play(
+                        random.nextInt(60),
+                        random.nextLong(),
+                        now + random.nextInt(-10, 6),
+                        random.nextInt(TRACKS),
+                        random.nextBoolean() ? "play" : "save"));
                 plays.add(sent.getLast());
                 plays.add(sent.get(Math.max(0, sent.size() - 1 - random.nextInt(500))));
             }
             send(now, plays);
             leader.tendFiles();
-            assertThat(verdicts.count(Verdict.RETRY) + verdicts.count(Verdict.LATE)).isZero();
+            assertThat(verdicts.count(Verdict.RETRY) + verdicts.count(Verdict.LATE))
+                    .isZero();
             for (Play play : plays) {
                 model.judge(play, Math.max(now, play.minute));
             }
         }
 
         assertThat(countsOf(rows)).isEqualTo(countsOf(model.rows));
-        assertThat(rows.stream().filter(row -> row.minute >= MIDNIGHT).map(Row::keyIndex)).contains(0, 1, 2, 3);
+        assertThat(rows.stream().filter(row -> row.minute >= MIDNIGHT).map(Row::keyIndex))
+                .contains(0, 1, 2, 3);
     }
 
     @Test
@@ -138,18 +147,31 @@ class RollupKeysTest implements Request.Reply {
     @Test
     void aCopyRefusesAWatchedRowOutsideItsMinutes() {
         int release = releaseOf(14);
-        onTheWay = entry -> new String(entry, ISO_8859_1).replace(WatchList.timeOf(release), WatchList.timeOf(release - WatchList.MINUTES)).getBytes(ISO_8859_1);
+        onTheWay = entry -> new String(entry, ISO_8859_1)
+                .replace(WatchList.timeOf(release), WatchList.timeOf(release - WatchList.MINUTES))
+                .getBytes(ISO_8859_1);
 
-        assertThatThrownBy(() -> send(release, List.of(new Play(1, 1, release, 14, "play")))).hasMessageContaining("outside its release's minutes");
+        assertThatThrownBy(() -> send(release, List.of(new Play(1, 1, release, 14, "play"))))
+                .hasMessageContaining("outside its release's minutes");
     }
 
     private void send(int now, List<Play> plays) {
         EventBatch.Writer batch = new EventBatch.Writer(List.of("type", "region", "track"));
         for (Play play : plays) {
-            batch.add(play.listener * 0x9e3779b97f4a7c15L, 0, play.id, Minutes.startMillis(play.minute)).value(play.type).value("US").value("t" + play.track);
+            batch.add(play.listener * 0x9e3779b97f4a7c15L, 0, play.id, Minutes.startMillis(play.minute))
+                    .value(play.type)
+                    .value("US")
+                    .value("t" + play.track);
         }
         List<DayRules> rules = IntStream.of(DAY, DAY + 1)
-                .mapToObj(day -> new DayRules(day, Calibration.of(PARAMETERS), 60 * Minutes.MILLIS, 5 * Minutes.MILLIS, 0, false, catalogue.id()))
+                .mapToObj(day -> new DayRules(
+                        day,
+                        Calibration.of(PARAMETERS),
+                        60 * Minutes.MILLIS,
+                        5 * Minutes.MILLIS,
+                        0,
+                        false,
+                        catalogue.id()))
                 .toList();
         leader.judging.submit(new Request(rules, Minutes.startMillis(now), 0, 1, List.of(batch.finish()), this));
         while (!proposed.isEmpty() || !leader.mailbox.isEmpty() || !leader.reads.isEmpty()) {

@@ -2,9 +2,9 @@ package hushcount.server.ledger.protocol;
 
 import static hushcount.server.ledger.Fixtures.GENESIS;
 
+import hushcount.env.Environment;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.catalogue.LocalFiles;
-import hushcount.env.Environment;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
@@ -49,7 +49,7 @@ final class SimulatedCopy implements AutoCloseable {
 
     long allowance = Long.MAX_VALUE / 4;
 
- LocalFiles sharedFiles = _ -> Optional.empty();
+    LocalFiles sharedFiles = _ -> Optional.empty();
 
     private final Path directory;
     private final Origin origin;
@@ -184,11 +184,11 @@ final class SimulatedCopy implements AutoCloseable {
         }
 
         @Override
- public FrozenCatalogues catalogues() {
- return new FrozenCatalogues(id -> sharedFiles.content(id));
-}
+        public FrozenCatalogues catalogues() {
+            return new FrozenCatalogues(id -> sharedFiles.content(id));
+        }
 
- @Override
+        @Override
         public long randomLong() {
             return random.nextLong();
         }
