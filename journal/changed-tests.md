@@ -458,3 +458,10 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
 | `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
 | `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |
+
+## Rollups from the catalogue
+
+| Test | Change | Why |
+|---|---|---|
+| `OfflineIT.aStrayEventLeavesNoTraceOfItsDay` | Every day has known keys, where the first had none. | `replay` now stores the catalogue before the first day's plan is frozen. |
+| `ScopeTest`, the names of a scope | The message also lists `album_id` and `artist_id`. | They are new columns. |
