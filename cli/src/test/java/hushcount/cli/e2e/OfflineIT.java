@@ -96,7 +96,10 @@ class OfflineIT {
         assertThat(work.resolve("out/by-track/2026-03-07T2359Z.ndjson"))
                 .content()
                 .contains("Everywhere");
-        assertThat(work.resolve("out/replay.json")).content().contains("\"known_keys\":true").doesNotContain("\"known_keys\":false");
+        assertThat(work.resolve("out/replay.json"))
+                .content()
+                .contains("\"known_keys\":true")
+                .doesNotContain("\"known_keys\":false");
     }
 
     @Test
