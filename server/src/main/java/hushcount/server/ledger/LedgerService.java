@@ -5,6 +5,8 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Space;
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.peer.PeerMethod;
@@ -65,6 +67,8 @@ public final class LedgerService implements AutoCloseable {
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
+    private volatile LocalFiles sharedFiles = _ -> Optional.empty();
+    private final FrozenCatalogues catalogues = new FrozenCatalogues(id -> sharedFiles.content(id));
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
@@ -169,6 +173,11 @@ public final class LedgerService implements AutoCloseable {
     /** The node's counters need memory too, and only refusing events stops them from growing. */
     public void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
         capacity.shareMemory(counterBytes, countersHaveRoom);
+    }
+
+    /** Until this is called, the events of a day with a frozen catalogue wait. */
+    public void readCataloguesFrom(LocalFiles files) {
+        sharedFiles = files;
     }
 
     /** For a node that is about to stop. */
@@ -314,6 +323,11 @@ public final class LedgerService implements AutoCloseable {
             leads.wake();
             // A new leader's slots come before those of the node's followers.
             upkeep.wake();
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return catalogues;
         }
 
         @Override

@@ -1,7 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.formats.Minutes;
+import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.catalogue.Scope;
@@ -21,11 +21,13 @@ public final class Access {
     private final Releases releases;
     private final CounterReader counters;
     private final Catalogues catalogues;
+    private final LocalFiles files;
 
     public Access(Environment env, Releases releases, CounterReader counters, LocalFiles files) {
         this.env = env;
         this.releases = releases;
         this.counters = counters;
+        this.files = files;
         catalogues = new Catalogues(releases, files);
     }
 
@@ -36,7 +38,7 @@ public final class Access {
     /** Reads keys by name, up to a minute. */
     public LookUps lookUps(Token token, int minute, Room room) {
         Catalogue seen = catalogue(token);
-        return new LookUps(env, new ScopedCounters(counters.forRequest(minute), seen), seen, room);
+        return new LookUps(env, new ScopedCounters(counters.forRequest(minute), seen), seen, files, room);
     }
 
     /** Reads listed keys, up to a minute. */
@@ -45,7 +47,7 @@ public final class Access {
         return new Listings(env, new ScopedCounters(counters.forRequest(minute), seen), seen, room);
     }
 
-    /** The embargo goes by the day that is being published, which neither this node's clock nor the request can move ahead. */
+    /** The embargo goes by the minute that is being published, which neither this node's clock nor the request can move ahead. */
     private Scope scopeOf(Token token) {
         Grant grant = token.grant();
         // A label's token sees only that label's records, so those are its own.
@@ -54,9 +56,6 @@ public final class Access {
                 || grant.where().containsKey("label");
         return new Scope(
                 grant.where(),
-                seesAhead
-                        ? ""
-                        : Minutes.formatDay(
-                                Minutes.day(releases.view().progress().nextMinute())));
+                seesAhead ? "" : WatchList.timeOf(releases.view().progress().nextMinute()));
     }
 }

@@ -95,7 +95,7 @@ public final class Listings {
         return all(release, null, selection, minuteInRows);
     }
 
-    /** The same. With a period, the rows have its change and its marks too. */
+    /** The same. With a period, the rows have its change and its marks too. Between its own releases, an hourly or daily rollup has none. */
     public Table all(Release release, @Nullable Period period, Selection selection, boolean minuteInRows) {
         if (period != null && period.spansDays()) {
             throw new Refusal(
@@ -103,15 +103,18 @@ public final class Listings {
                     "A download lists one day's keys, so since must not reach into the day before. Download each day's part, or ask for risers.");
         }
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        Pages pages = new Pages(release, period, filter);
+        Stop stop = new Stop(release, period);
+        boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
+        Stream<Reading> readings =
+                isPublished ? StreamSupport.stream(new Pages(release, period, filter), false) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
         return table(
-                new Stop(release, period),
+                stop,
                 filter,
                 extras,
-                StreamSupport.stream(pages, false),
+                readings,
                 // A download has its room from the start, and a refusal would end its stream.
                 new DetailsRoom(Room.UNLIMITED));
     }
@@ -130,6 +133,7 @@ public final class Listings {
 
     /** The keys that are largest or, with a period, rose most. The counters rank unconfirmed keys too, so it may ask again. */
     private Stream<Reading> ranked(Stop stop, Selection selection, KeyFilter filter, int n) {
+        requirePublished(stop, filter);
         if (stop.spans().size() > 1) {
             return rankEveryListed(stop, selection, filter, n);
         }
@@ -146,6 +150,12 @@ public final class Listings {
                 return rankEveryListed(stop, selection, filter, n);
             }
         }
+    }
+
+    private static void requirePublished(Stop stop, KeyFilter filter) {
+        stop.release()
+                .keys()
+                .requirePublished(filter.keyIndex(), stop.spans().getLast().minutes());
     }
 
     private static boolean isRanked(Reading reading) {
@@ -180,6 +190,15 @@ public final class Listings {
                     400,
                     "The period reaches back before the rollup %s began, so group_by must name %s."
                             .formatted(fields, String.join(" and ", bridge.columnsOf(filter.keyIndex()))));
+        }
+        List<String> shared = release.keys().specs().get(filter.keyIndex()).rule().fromCatalogue().stream()
+                .filter(column -> !Catalogue.NAME_COLUMNS.containsKey(column))
+                .toList();
+        if (!groupBy.containsAll(shared)) {
+            throw new Refusal(
+                    400,
+                    "A track can count in several rows of the rollup %s, so group_by must name %s."
+                            .formatted(fields, String.join(" and ", shared)));
         }
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
@@ -222,6 +241,7 @@ public final class Listings {
 
     /** The keys that are listed and confirmed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
+        requirePublished(stop, filter);
         if (stop.spans().size() == 1) {
             return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false)
                     .filter(Listings::isRanked);

@@ -1,0 +1,212 @@
+package hushcount.server.ledger.state;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.RollupRule;
+import hushcount.privacy.WatchList;
+import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.catalogue.Credits;
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.ItemCredits;
+import hushcount.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out which keys a block's events have in the rollups with a filter or with the catalogue's fields. An event may have none
+ * in such a rollup, or several, as a duet has for its artists. So it is offered to the rollups in <i>turns</i>: each rollup's first key
+ * in turn 0, each one's second in turn 1, and so on. There is one for each day and judging thread.
+ */
+public final class RollupKeys {
+    /** One field of a rollup's key. It is the event's value at that place, or the catalogue's. Without allowed values it has no filter. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Field(boolean fromCatalogue, int place, byte[][] allowed) {
+        boolean allows(byte[] bytes, int from) {
+            int to = KeyCodec.fieldOffset(bytes, from - 1, 1);
+            for (byte[] value : allowed) {
+                if (Arrays.equals(value, 1, value.length, bytes, from, to)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Rollup(int keyIndex, int columns, boolean isWatchList, Field[] fields) {}
+
+    private final DayRules rules;
+    private final BlockKeys keys;
+    private final FrozenCatalogues catalogues;
+    private final boolean areAllPlain;
+
+    // By event.
+    private final int[] itemStarts;
+    private final int[] itemEnds;
+    private final int[] places;
+    private final byte[][] creditsOfEvent;
+
+    private @Nullable Credits credits;
+    private List<String> batchFields = List.of();
+    private Rollup[] rollups = {};
+    private int itemPlace;
+
+    public RollupKeys(DayRules rules, BlockKeys keys, FrozenCatalogues catalogues, int mostEvents) {
+        this.rules = rules;
+        this.keys = keys;
+        this.catalogues = catalogues;
+        areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
+        itemStarts = new int[mostEvents];
+        itemEnds = new int[mostEvents];
+        places = new int[mostEvents];
+        creditsOfEvent = new byte[mostEvents][0];
+    }
+
+    public void turnTo(List<String> fields) {
+        String file = rules.catalogue();
+        credits = file == null ? null : catalogues.credits(file, specs()).orElse(null);
+        itemPlace = credits == null ? -1 : fields.indexOf(credits.field());
+        if (!areAllPlain && !fields.equals(batchFields)) {
+            batchFields = fields;
+            rollups = IntStream.range(0, specs().size())
+                    .filter(keyIndex -> !specs().get(keyIndex).rule().equals(RollupRule.PLAIN))
+                    .mapToObj(this::compile)
+                    .toArray(Rollup[]::new);
+        }
+    }
+
+    private List<KeySpec> specs() {
+        return rules.calibration().parameters().keys();
+    }
+
+    private Rollup compile(int keyIndex) {
+        RollupRule rule = specs().get(keyIndex).rule();
+        Field[] fields = specs().get(keyIndex).fields().stream()
+                .map(name -> {
+                    boolean fromCatalogue = rule.fromCatalogue().contains(name);
+                    List<String> allowed = rule.where().getOrDefault(name, List.of());
+                    return new Field(
+                            fromCatalogue,
+                            (fromCatalogue ? rule.fromCatalogue() : batchFields).indexOf(name),
+                            allowed.stream()
+                                    .map(value -> KeyCodec.encode(0, List.of(value)))
+                                    .toArray(byte[][]::new));
+                })
+                .toArray(Field[]::new);
+        return new Rollup(keyIndex, rule.fromCatalogue().size(), rule.publishing() == Publishing.WATCHED, fields);
+    }
+
+    /** Looks some of the block's events up in the catalogue, and makes their keys of turn 0. */
+    public void make(int from, int to) {
+        if (rules.catalogue() == null) {
+            return;
+        }
+        Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
+        if (credits != null) {
+            lookUp(credits, from, to);
+            for (int event = from; event < to; event++) {
+                makeTurn(event, 0);
+            }
+        }
+    }
+
+    private void lookUp(Credits known, int from, int to) {
+        byte[] bytes = keys.array();
+        for (int event = from; event < to; event++) {
+            itemStarts[event] = keys.valueOffset(event, itemPlace);
+            itemEnds[event] = KeyCodec.fieldOffset(bytes, itemStarts[event] - 1, 1);
+            places[event] = Credits.placeOf(bytes, itemStarts[event], itemEnds[event]);
+        }
+        for (int event = from; event < to; event++) {
+            creditsOfEvent[event] = known.guess(places[event]);
+        }
+        try {
+            for (int event = from; event < to; event++) {
+                creditsOfEvent[event] = known.of(bytes, itemStarts[event], itemEnds[event], creditsOfEvent[event]);
+            }
+        } catch (CheckedFile.UnreadableException beingReplaced) {
+            Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
+        }
+    }
+
+    /** Whether the event must wait until this node has a sound copy of the catalogue. */
+    public boolean lacksCatalogueFor(int event) {
+        return rules.catalogue() != null && creditsOfEvent[event].length == 0;
+    }
+
+    /** At least 1. */
+    public int turns(int event) {
+        int turns = 1;
+        for (Rollup rollup : rollups) {
+            turns = Math.max(turns, keysIn(rollup, event));
+        }
+        return turns;
+    }
+
+    /** Puts the event's keys of a turn in the place of its earlier ones. */
+    public void makeTurn(int event, int turn) {
+        for (Rollup rollup : rollups) {
+            if (rollup.columns > 0 && turn < keysIn(rollup, event) && passesFilter(rollup, event, turn)) {
+                ByteWriter key = keys.beginKey(rollup.keyIndex, event);
+                for (Field field : rollup.fields) {
+                    byte[] bytes = bytesOf(field, event);
+                    int from = offsetOf(field, rollup, event, turn);
+                    key.writeRaw(bytes, from, KeyCodec.fieldOffset(bytes, from - 1, 1) - from);
+                }
+                keys.endKey(rollup.keyIndex, event);
+            }
+        }
+    }
+
+    /**
+     * A bit for each key index to which the event is offered in a turn. Minutes count from the epoch.
+     *
+     * @param ownMinute that of the event's time. A play from before a release is no first play, however late it comes.
+     * @param minute the one that it would count in
+     */
+    public int offered(int event, int turn, int ownMinute, int minute) {
+        int offered = turn == 0 ? -1 : 0;
+        for (Rollup rollup : rollups) {
+            boolean takes = turn < keysIn(rollup, event)
+                    && passesFilter(rollup, event, turn)
+                    && (!rollup.isWatchList || isWatched(event, turn, ownMinute, minute));
+            offered = takes ? offered | (1 << rollup.keyIndex) : offered & ~(1 << rollup.keyIndex);
+        }
+        return offered;
+    }
+
+    private boolean isWatched(int event, int turn, int ownMinute, int minute) {
+        long release = ItemCredits.releaseMinute(creditsOfEvent[event], turn);
+        return ownMinute >= release && minute < release + WatchList.MINUTES;
+    }
+
+    private boolean passesFilter(Rollup rollup, int event, int turn) {
+        for (Field field : rollup.fields) {
+            if (field.allowed.length > 0) {
+                byte[] bytes = bytesOf(field, event);
+                if (!field.allows(bytes, offsetOf(field, rollup, event, turn))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private int keysIn(Rollup rollup, int event) {
+        byte[] ofItem = creditsOfEvent[event];
+        return rollup.columns == 0 ? 1 : ofItem.length == 0 ? 0 : ItemCredits.keys(ofItem, rollup.keyIndex);
+    }
+
+    private byte[] bytesOf(Field field, int event) {
+        return field.fromCatalogue ? creditsOfEvent[event] : keys.array();
+    }
+
+    private int offsetOf(Field field, Rollup rollup, int event, int turn) {
+        return field.fromCatalogue
+                ? ItemCredits.valueOffset(creditsOfEvent[event], rollup.keyIndex, turn * rollup.columns + field.place)
+                : keys.valueOffset(event, field.place);
+    }
+}
