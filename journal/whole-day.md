@@ -116,3 +116,14 @@ Two runs on 24 one-core, 4 GiB servers, with 8,700 points. [Results](../docs/res
 - Three nodes failed five times in all to archive the day, with "Already closed", probably as the copy moved away. The run's wait for all archives ended, and every value read the same.
 
 At ten times the size, memory breaks first, as here. Then come the cursors that each counter keeps for every ledger.
+
+## The day on the ledger that judges once
+
+The conductor used to end a minute every 0.8 s, which kept a cluster saturated, so a wait was mostly the client's queue. A minute now lasts as long as its events take at a set rate.
+That also makes 03:00 and 23:00 comparable. The useful share comes from the keys of events drawn at random, since the checked sample's small keys stand for no known share of the events.
+
+On one machine, six nodes took a ten-thousandth of the day with the three faults, and every check passed. The waits were 1.2 s for the destroyed node, 0.8 s for the zone and 4.1 s for the kill of all.
+Only 29% of the events counted, since 180 tracks leave nothing but repeats. The zone's copies were all rebuilt after its first minute away, which full disks could not have held.
+
+**The question for real machines, written before the run.** Does a server with one core, 4 GiB and 32 GiB of disk hold a two-hundredth of the day through those faults, and how long are the waits with that much state?
+One machine cannot say: the nodes would share its page cache, and need more disk than it has. Nine servers are the fewest of which a zone can lose one and keep two. Six more run `bench/run recovery`, which asks the same of each kind of fault.
