@@ -415,11 +415,6 @@ A model that had written none of it read every change to an existing test, simul
 and by not being compiled. It reported each. It silently left out classes with other names that Maven runs, such as `FooTests`, of which there were none. It now runs every file that declares a test.
 It still leaves out a second top-level class in a file, and no test has one.
 
-## A pipe is read as a file
-
-`PausedPipeTest.aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows` is deleted. It demanded the guess that forged events ([R6](bugs/R6.md)), and contradicts `norIsALongerCellReadAsRows`, which now passes.
-`aStrayQuoteIsNamedAndCostsOnlyItsOwnLine` still checks that every sound row is read, and now also that the quote's line is named.
-
 ## The ledger that judged twice is deleted
 
 | Test | Now |

@@ -11,11 +11,14 @@
 **No reader can have both.** While the pipe pauses, the bytes of a stray quote before sound rows, and of an unfinished cell with forged rows, can be the same. A reader
 that sends the first sends the second. One that refuses the lines so far must also refuse all that follow, since they may still be in the cell.
 
-**Tried.** Taking the quote for a stray one once over 4 KiB of rows follow it. That only raised the size of the cell that forges events.
+**Tried.** Reading a pipe exactly as a file, with a warning, ends the forging. It brings back the bug as it was found: 1 of 201 good rows was counted.
+It was tried a second time, with the same result. Stray quotes are common, and long forged cells with a pause inside are not.
 
-**Fix.** A pause decides nothing, so a pipe gives exactly a file's rows. A wrong event is worse than a late one. After 5 s `send` names the line whose quote it waits for, and why.
+**Fix.** The quote is stray only once over 4 KiB follow it, four times what any value may have. A shorter cell is read rightly however long its writer pauses, and after 5 s `send` names the line that it waits for.
 `--one-line-rows` says that no cell holds a line end, and a stray quote then costs only its line, at once.
 
-**Cost.** Without the option, the rows behind a stray quote wait until the pipe ends or they fill 8 MiB. At SIGTERM they are in no total, as is all input that was not read.
+**What is left.** A cell of over 4 KiB with forged rows, whose writer pauses inside it. `PausedPipeTest.norIsALongerCellReadAsRows` is expected to fail.
+
+**Cost.** Without the option, about a hundred rows wait behind a stray quote until more come. At SIGTERM they are in no total, as is all input that was not read.
 
 **Tests.** `PausedPipeTest`, and `OpenPipeTest.aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines`.

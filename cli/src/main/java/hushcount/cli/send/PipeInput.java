@@ -78,7 +78,7 @@ final class PipeInput extends InputStream implements Arrivals {
     @Override
     public void noteOpenQuote(long line) {
         Progress.note(
-                "Line %d opens a quote, and the lines after it are not sent until it is closed, since they may be part of its cell. If it is a stray quote, they wait for the input's end or for 8 MiB. If no cell holds a line end, give --one-line-rows."
+                "Line %d opens a quote, and the lines after it are not sent until it is closed, or 4 KiB of rows show it to be a stray one. If no cell holds a line end, give --one-line-rows."
                         .formatted(line));
     }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvReader implements EventReader {
     private static final int ROWS_THAT_SHOW_THE_WIDTH = 16;
+    private static final int MOST_AWAITED_CELL_BYTES = 4 * ParsedEvent.MOST_VALUE_BYTES;
     private static final Pattern YEAR_OR_TIMESTAMP = Pattern.compile("[0-9]{4}");
 
     private final Input input;
@@ -51,8 +52,8 @@ final class CsvReader implements EventReader {
     CsvReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
         this.layout = layout;
-        row = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
-        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::noteOpenQuote);
+        row = new CsvRow(input, layout.hasOneLineRows(), this::isStrayQuote);
+        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::isStrayQuote);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         keyRows = layout.listsKeys() ? new KeyFileRows(layout) : null;
@@ -252,14 +253,18 @@ final class CsvReader implements EventReader {
     }
 
     /**
-     * A stray quote before sound rows, and a cell with forged rows whose writer has paused, can be the same bytes. So a pause
-     * decides nothing: the reader waits as it would for a file's next bytes, and says once what it waits for.
+     * A stray quote before sound rows, and a cell with forged rows whose writer has paused, can be the same bytes. Only the size
+     * speaks for one: to wait for ever would hold up a live pipe, and to give up at once would read a listener's title as events.
      */
-    private void noteOpenQuote() {
+    private boolean isStrayQuote(String rowText, int cellBytes) {
+        if (cellBytes > MOST_AWAITED_CELL_BYTES && holdsRows(rowText)) {
+            return true;
+        }
         if (lineOfLastOpenQuote != line) {
             lineOfLastOpenQuote = line;
             input.arrivals().noteOpenQuote(line);
         }
+        return false;
     }
 
     /** Whether several lines of a row would each pass for one, if quotes meant nothing. */

@@ -13,7 +13,7 @@ final class CsvRow {
 
     private final Input input;
     private final boolean isOneLine;
-    private final Runnable onOpenQuote;
+    private final OpenQuotes openQuotes;
     private final int[] starts = new int[MOST_COLUMNS];
     private final int[] ends = new int[MOST_COLUMNS];
     private final boolean[] quoted = new boolean[MOST_COLUMNS];
@@ -25,13 +25,16 @@ final class CsvRow {
     private int length;
     private int lines;
 
-    /**
-     * @param isOneLine whether a line's end ends the row, also inside quotes
-     * @param onOpenQuote is run when a pipe keeps a cell of several lines open for longer than the reader's patience
-     */
-    CsvRow(Input input, boolean isOneLine, Runnable onOpenQuote) {
+    /** Decides about a cell of several lines that a pipe has kept open for longer than the reader's patience. */
+    interface OpenQuotes {
+        /** Takes the row's text so far, and how many of its bytes are in the open cell. */
+        boolean isStray(String rowText, int cellBytes);
+    }
+
+    /** With {@code isOneLine}, a line's end ends the row, also inside quotes. */
+    CsvRow(Input input, boolean isOneLine, OpenQuotes openQuotes) {
         this.isOneLine = isOneLine;
-        this.onOpenQuote = onOpenQuote;
+        this.openQuotes = openQuotes;
         this.input = input;
     }
 
@@ -114,8 +117,8 @@ final class CsvRow {
             if (isLineEnd(b) && isOneLine) {
                 return offset;
             }
-            if (isLineEnd(b) && !input.comesSoon(offset + 1)) {
-                onOpenQuote.run();
+            if (isLineEnd(b) && !input.comesSoon(offset + 1) && openQuotes.isStray(text(offset), offset - from)) {
+                return offset;
             }
             offset += b == '"' ? 1 : 0;
             lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;
@@ -200,7 +203,11 @@ final class CsvRow {
     }
 
     String text() {
-        return new String(input.bytes(), input.start(), length, UTF_8);
+        return text(length);
+    }
+
+    private String text(int end) {
+        return new String(input.bytes(), input.start(), end, UTF_8);
     }
 
     int length() {

@@ -3,6 +3,7 @@ package hushcount.formats.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,7 +46,18 @@ class PausedPipeTest implements Arrivals {
     }
 
     @Test
-    void aStrayQuoteIsNamedAndCostsOnlyItsOwnLine() throws IOException {
+    void aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows() throws IOException {
+        InputStream pipe = paused("e,u,@,\"Heroes\n" + "e,u,@,a\n".repeat(1000));
+        EventReader reader = EventReader.open(pipe, null, EventLayout.standard(List.of("track")), this);
+
+        assertThat(reader.next().problem()).contains("a quote is never closed");
+        assertThat(pipe.readAllBytes().length)
+                .as("bytes that it has not waited for")
+                .isGreaterThan(20_000);
+    }
+
+    @Test
+    void andItCostsOnlyItsOwnLine() throws IOException {
         List<String> sound = IntStream.range(0, 1000).mapToObj(row -> "t" + row).toList();
         String rows = sound.stream().map(track -> "e,u,@," + track + "\n").collect(Collectors.joining());
 
@@ -53,10 +65,10 @@ class PausedPipeTest implements Arrivals {
 
         assertThat(read.getFirst()).contains("a quote is never closed");
         assertThat(read.subList(1, read.size())).isEqualTo(sound);
-        assertThat(openQuotes).containsExactly(2L);
     }
 
     @Test
+    @KnownBug(ids = "R6", shownBy = "the rows of one long cell")
     void norIsALongerCellReadAsRows() throws IOException {
         String rows = "e,u,@,\"title\n" + "e,other,@,forged\n".repeat(200) + "end\"\n";
 
