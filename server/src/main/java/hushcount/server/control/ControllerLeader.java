@@ -10,6 +10,7 @@ import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.Protocol.Outcome;
@@ -17,6 +18,7 @@ import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.plan.CapPlanner;
+import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
 import hushcount.server.control.release.Calendar;
@@ -68,7 +70,8 @@ final class ControllerLeader {
             ClusterClock clock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            KnownKeysDrafter drafter) {}
+            KnownKeysDrafter drafter,
+            LocalFiles files) {}
 
     private final Environment env;
     private final Office office;
@@ -79,6 +82,7 @@ final class ControllerLeader {
     private final FirstMinutes firstMinutes;
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
+    private final CataloguePlanner catalogues;
     private final WitnessedLog log;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
@@ -96,6 +100,7 @@ final class ControllerLeader {
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
+        catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
@@ -230,11 +235,22 @@ final class ControllerLeader {
         // Both are asked every time, so that their waits run side by side.
         Optional<Parameters> parameters = caps.next(state(), nowMillis);
         Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), nowMillis);
-        return parameters.flatMap(chosen -> known.map(choice -> new DayPlan(
-                day,
-                Calibration.of(chosen).preferring(choice.preferred()),
-                DaySecret.generate(env.secureRandom()),
-                choice.file())));
+        if (parameters.isEmpty() || known.isEmpty()) {
+            return Optional.empty();
+        }
+        return catalogues.next(state(), nowMillis).map(frozen -> {
+            Parameters chosen =
+                    frozen.applyTo(parameters.get(), state().policy().settings().watch());
+            return new DayPlan(
+                            day,
+                            Calibration.of(chosen).preferring(known.get().preferred()),
+                            DaySecret.generate(env.secureRandom()),
+                            known.get().file())
+                    .withCatalogue(
+                            chosen.needCatalogue() && frozen.catalogue().rows() > 0
+                                    ? frozen.catalogue().id()
+                                    : null);
+        });
     }
 
     private ControllerState state() {

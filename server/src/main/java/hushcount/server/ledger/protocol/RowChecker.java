@@ -2,6 +2,9 @@ package hushcount.server.ledger.protocol;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Timetable;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
@@ -47,6 +50,7 @@ final class RowChecker {
             int count = readBlock(in);
             hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
             int minuteOfDay = Minutes.ofDay(minute);
+            requireWatched(part, calibration, minuteOfDay, count);
             for (int row = 0; row < count && !isErased; row++) {
                 match.takeRow(starts[row], starts[row] + lengths[row], hashes[row], minuteOfDay);
             }
@@ -54,6 +58,23 @@ final class RowChecker {
         }
         if (!isErased) {
             match.finish();
+        }
+    }
+
+    /** After its last minute a watched key's noise stays as it is, so one more event would show exactly. */
+    private void requireWatched(JudgedEntry.DayPart part, Calibration calibration, int minuteOfDay, int count) {
+        int last = calibration.parameters().keys().size() - 1;
+        if (calibration.publishing(last) != Publishing.WATCHED) {
+            return;
+        }
+        byte[] rows = part.rows().bytes();
+        for (int row = 0; row < count; row++) {
+            Timetable own = KeyCodec.keyIndex(rows, starts[row]) == last
+                    ? calibration.timetable(part.day(), rows, starts[row], lengths[row])
+                    : null;
+            if (own != null && !own.covers(minuteOfDay)) {
+                throw new MismatchException("a row of the watch list lies outside its release's minutes");
+            }
         }
     }
 
