@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Lets a ledger's copy run on the caller's thread alone, without a node. It erases no day, and its random numbers are all 0. */
@@ -16,7 +18,7 @@ public final class InlineHost implements Host {
 
     private final Consumer<byte[]> proposals;
     private final long slotAllowance;
-    private final Deque<Task> tasks = new ArrayDeque<>();
+    private final Deque<Map.Entry<Task, Task.Kind>> tasks = new ArrayDeque<>();
 
     public InlineHost(Consumer<byte[]> proposals, long slotAllowance) {
         this.proposals = proposals;
@@ -25,9 +27,16 @@ public final class InlineHost implements Host {
 
     /** Does the reads that a node would give to other threads, and those that follow from them. */
     public void runTasks() {
-        for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
+        runTasks((task, _) -> {
             task.run();
             task.finish();
+        });
+    }
+
+    /** The same, by a caller that runs and finishes each task itself. */
+    public void runTasks(BiConsumer<Task, Task.Kind> runner) {
+        for (var task = tasks.poll(); task != null; task = tasks.poll()) {
+            runner.accept(task.getKey(), task.getValue());
         }
     }
 
@@ -38,7 +47,7 @@ public final class InlineHost implements Host {
 
     @Override
     public void start(Task task, Task.Kind kind) {
-        tasks.add(task);
+        tasks.add(Map.entry(task, kind));
     }
 
     @Override

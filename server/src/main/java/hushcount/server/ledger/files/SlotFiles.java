@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 record SlotFiles(
         HashRange range, @Nullable Image image, List<IdFile> idFiles, long firstRun, long tailBytes, long generation) {
-    /** @param range wider than the slot's after a shard's split, until the next checkpoint */
-    record Image(StoredFile file, HashRange range) {}
+    /**
+     * @param range wider than the slot's after a shard's split, until the next checkpoint
+     * @param minute about how far the day had come
+     */
+    record Image(StoredFile file, HashRange range, int minute) {}
+
+    int minute() {
+        return image == null ? 0 : image.minute();
+    }
 
     long imageBytes() {
         return image == null ? 0 : Ranges.share(image.file().bodyBytes(), range, image.range());

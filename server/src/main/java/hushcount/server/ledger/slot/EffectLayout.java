@@ -17,6 +17,11 @@ public record EffectLayout(int keys) {
         return Effects.KEYS + Effects.KEY_BYTES * keys;
     }
 
+    /** About the memory that so many bytes of effects take in a slot until it is repacked. */
+    public long bytesWhenReplayed(long effectBytes) {
+        return effectBytes / size() * keys * RecentPlays.USUAL_BYTES;
+    }
+
     /** A bit for each key index on which the event counted; 0 if it was only tallied. */
     public int countedKeys(Effects effects, int effect) {
         int counted = 0;

@@ -3,32 +3,46 @@ package hushcount.server.ledger.slot;
 import java.util.function.IntToLongFunction;
 
 /**
- * A hash table of record numbers, with linear probing. A cell is an {@code int}: 0 if it is empty, and otherwise the
- * number plus 1 in its low bits, under as many bits of the record's hash as fit. The caller compares the records.
+ * A hash table of record numbers, in buckets of one cache line. A search compares all of a bucket's tags at once, and goes on to
+ * the next bucket only if this one is full. The caller compares the records whose tags match.
+ *
+ * <pre>
+ * bucket: the even entries' tags below the count of entries (8), the odd entries' tags (8), each entry's number (4)
+ * tag:    10 bits of the record's hash, or 0 for no entry
+ * </pre>
  */
 final class NumberIndex {
-    /** At the table's fullest, about nine records in ten lie within so many cells of their home. */
-    private static final int GUESSED_CELLS = 4;
+    private static final int BUCKET_BYTES = Memory.LINE_BYTES;
+    private static final int ENTRIES = 12;
+    /** At this mean, about one bucket in eight is full. */
+    private static final int MOST_MEAN_ENTRIES = 8;
 
-    private static final int SIGN = Integer.SIZE - 1;
+    private static final int NUMBERS = 2 * Long.BYTES;
+    private static final int TAG_BITS = 10;
+    private static final int COUNT_SHIFT = TAG_BITS * ENTRIES / 2;
+    /** Times a value, it gives that value in each of a word's tags. */
+    private static final long EACH_TAG = ((1L << COUNT_SHIFT) - 1) / ((1 << TAG_BITS) - 1);
+
+    private static final long TOP_BITS = EACH_TAG << (TAG_BITS - 1);
+    private static final long OTHER_BITS = TOP_BITS - EACH_TAG;
+    /** The distance between two entries' bits in the result of {@link #matches}. */
+    private static final int MATCH_STRIDE = TAG_BITS / 2;
+
     private static final int BLOCK = 256;
 
     private long start;
     private long end;
-    private int cells;
-    private int numberMask;
+    private int buckets;
 
-    /** The table is at most two thirds full. */
     static long bytesFor(int records) {
-        return Memory.roundUp(Integer.BYTES * (records + records / 2 + 1L), Memory.LINE_BYTES);
+        return (records / MOST_MEAN_ENTRIES + 1L) * BUCKET_BYTES;
     }
 
     /** Says where the table lies, and leaves that memory as it is. */
     void place(long address, int records) {
         start = address;
         end = address + bytesFor(records);
-        cells = Math.toIntExact((end - start) / Integer.BYTES);
-        numberMask = -1 >>> Integer.numberOfLeadingZeros(records | 1);
+        buckets = Math.toIntExact((end - start) / BUCKET_BYTES);
     }
 
     long end() {
@@ -39,52 +53,51 @@ final class NumberIndex {
         Memory.clear(start, end - start);
     }
 
-    /** The address of the cell at which a search starts. */
+    /** The address of the bucket at which a search starts. */
     long home(long hash) {
-        return start + (long) Integer.BYTES * Hashing.below(hash, cells);
+        return start + (long) BUCKET_BYTES * Hashing.below(hash, buckets);
     }
 
-    long next(long cell) {
-        return cell + Integer.BYTES == end ? start : cell + Integer.BYTES;
+    long next(long bucket) {
+        return bucket + BUCKET_BYTES == end ? start : bucket + BUCKET_BYTES;
     }
 
-    /** The first cell from this one on that is empty, or may hold a record with this hash. */
-    long seek(long cell, long hash) {
-        long at = cell;
-        for (int entry; (entry = Memory.getInt(at)) != 0 && ((entry ^ (int) hash) & ~numberMask) != 0; ) {
-            at = next(at);
+    static boolean isFull(long bucket) {
+        return count(bucket) == ENTRIES;
+    }
+
+    /** For fetching ahead, without a branch: the bucket after a full one, or else the same one. */
+    long nextIfFull(long bucket) {
+        return Math.min(end - BUCKET_BYTES, bucket + (long) BUCKET_BYTES * (count(bucket) / ENTRIES));
+    }
+
+    /** One bit for each of the bucket's entries that may be of a record with this hash. */
+    static long matches(long bucket, long hash) {
+        long tags = tag(hash) * EACH_TAG;
+        long even = zeroTags(Memory.getLong(bucket) ^ tags);
+        long odd = zeroTags(Memory.getLong(bucket + Long.BYTES) ^ tags);
+        return even | odd << MATCH_STRIDE;
+    }
+
+    /** The number of the match with the lowest bit, or -1 if there is none. It takes no branch. */
+    static int number(long bucket, long matches) {
+        int bit = Long.numberOfTrailingZeros(matches);
+        int entry = (bit % Long.SIZE) / MATCH_STRIDE;
+        return Memory.getInt(bucket + NUMBERS + (long) Integer.BYTES * entry) | -(bit / Long.SIZE);
+    }
+
+    /** The likely number of a record with this hash, or -1. It may be another record's. */
+    int guess(long hash) {
+        long bucket = home(hash);
+        long matches = matches(bucket, hash);
+        if ((matches | (count(bucket) ^ ENTRIES)) == 0) {
+            bucket = next(bucket);
+            matches = matches(bucket, hash);
         }
-        return at;
+        return number(bucket, matches);
     }
 
-    /** The number in a cell, or -1 if it is empty. */
-    int number(long cell) {
-        return (Memory.getInt(cell) & numberMask) - 1;
-    }
-
-    /**
-     * The likely number of a record with this hash: a number below the bound, or -1. It may be another record's. It takes
-     * a branch that is hard to predict only if the first cells are all taken by others.
-     */
-    int guess(long hash, int bound) {
-        long first = home(hash);
-        int found = 0;
-        int anyEmpty = 0;
-        if (first + Integer.BYTES * GUESSED_CELLS <= end) {
-            for (int cell = 0; cell < GUESSED_CELLS; cell++) {
-                int entry = Memory.getInt(first + (long) Integer.BYTES * cell);
-                int difference = ((entry ^ (int) hash) & ~numberMask) >>> 1;
-                found |= entry & (((difference - 1) & ((found & numberMask) - 1)) >> SIGN);
-                anyEmpty |= ((entry & numberMask) - 1) >> SIGN;
-            }
-        }
-        if ((found | anyEmpty) == 0) {
-            found = Memory.getInt(seek(first, hash));
-        }
-        return Math.min(found & numberMask, bound) - 1;
-    }
-
-    /** Adds the records with the numbers from the first up to the end, and fetches their cells in blocks. */
+    /** Adds the records with the numbers from the first up to the end, and fetches their buckets in blocks. */
     void addAll(int first, int endNumber, IntToLongFunction hashOf) {
         long[] hashes = new long[Math.min(BLOCK, endNumber - first)];
         Lines lines = new Lines(hashes.length);
@@ -102,10 +115,27 @@ final class NumberIndex {
     }
 
     void add(long hash, int number) {
-        long cell = home(hash);
-        while (Memory.getInt(cell) != 0) {
-            cell = next(cell);
+        long bucket = home(hash);
+        while (isFull(bucket)) {
+            bucket = next(bucket);
         }
-        Memory.putInt(cell, ((int) hash & ~numberMask) | (number + 1));
+        int entry = count(bucket);
+        long tags = bucket + (long) Long.BYTES * (entry % 2);
+        Memory.putLong(tags, Memory.getLong(tags) | tag(hash) << (TAG_BITS * (entry / 2)));
+        Memory.putLong(bucket, Memory.getLong(bucket) + (1L << COUNT_SHIFT));
+        Memory.putInt(bucket + NUMBERS + (long) Integer.BYTES * entry, number);
+    }
+
+    private static int count(long bucket) {
+        return (int) (Memory.getLong(bucket) >>> COUNT_SHIFT);
+    }
+
+    private static long tag(long hash) {
+        return Math.max(1, (int) hash & ((1 << TAG_BITS) - 1));
+    }
+
+    /** Sets the lowest bit of each tag that is zero, and no other. */
+    private static long zeroTags(long word) {
+        return (~(((word & OTHER_BITS) + OTHER_BITS) | word) & TOP_BITS) >>> (TAG_BITS - 1);
     }
 }

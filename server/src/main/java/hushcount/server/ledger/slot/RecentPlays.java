@@ -12,6 +12,8 @@ import hushcount.privacy.PlayHistory;
  */
 final class RecentPlays {
     static final int RECORD_BYTES = 12;
+    /** With its share of an index that is not yet full. */
+    static final int USUAL_BYTES = 2 * RECORD_BYTES;
 
     private static final int LISTENER = 8;
     private static final int LEAST_ROOM = 32;
@@ -69,16 +71,26 @@ final class RecentPlays {
     static void collect(Region region, int listener, long wanted, Precision precision, int bits, PlayHistory history) {
         NumberIndex index = region.playIndex;
         long hash = indexHash(listener, wanted, precision);
-        for (long cell = index.home(hash); ; cell = index.next(cell)) {
-            cell = index.seek(cell, hash);
-            int number = index.number(cell);
-            if (number < 0) {
+        for (long bucket = index.home(hash); ; bucket = index.next(bucket)) {
+            for (long matches = NumberIndex.matches(bucket, hash); matches != 0; matches &= matches - 1) {
+                int number = NumberIndex.number(bucket, matches);
+                long play = play(region, number);
+                if (listener(region, number) == listener && Play.areOnOneKey(play, wanted, bits)) {
+                    history.add(Play.minute(play));
+                }
+            }
+            if (!NumberIndex.isFull(bucket)) {
                 return;
             }
-            long play = play(region, number);
-            if (listener(region, number) == listener && Play.areOnOneKey(play, wanted, bits)) {
-                history.add(Play.minute(play));
-            }
         }
+    }
+
+    /** Lists what a search will read after the hash's first bucket. For a new key it adds lines that are of no use. */
+    static void listRecord(Region region, long hash, Lines lines) {
+        long bucket = region.playIndex.home(hash);
+        long record = region.recentPlay(NumberIndex.number(bucket, NumberIndex.matches(bucket, hash)));
+        lines.add(record);
+        lines.add(record + RECORD_BYTES - 1);
+        lines.add(region.playIndex.nextIfFull(bucket));
     }
 }
