@@ -89,6 +89,7 @@ final class StandInNode implements AutoCloseable {
                     ClockOffset.NONE,
                     MEMORY,
                     new Space(ROOM_BYTES, ROOM_BYTES),
+ List.of(),
                     List.of(),
                     NodeReport.ControllerCopy.WORKING,
                     List.of(),
@@ -106,6 +107,7 @@ final class StandInNode implements AutoCloseable {
                 ClockOffset.NONE,
                 MEMORY,
                 new Space(ROOM_BYTES, ROOM_BYTES),
+ List.of(),
                 view.sharedFiles(),
                 NodeReport.ControllerCopy.WORKING,
                 topology.ledgers().stream()

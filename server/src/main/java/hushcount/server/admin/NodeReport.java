@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedFiles the ids of those that its view names, and of which it has a sound copy
  * @param room how much further copies may take. The memory includes what open slots hold, since they give way, and is also all
  *     that they may have. The disk's is negative once its reserve is in use.
+ * @param backlogs those of its ledgers and counters that are over their limits, in words for the operator
  */
 public record NodeReport(
         String node,
@@ -25,6 +26,7 @@ public record NodeReport(
         ClockOffset clock,
         NodeMemory memory,
         Space room,
+ List<String> backlogs,
         List<String> sharedFiles,
         ControllerCopy controller,
         List<LedgerCopy> ledgers,
@@ -140,6 +142,7 @@ public record NodeReport(
                 clock,
                 memory,
                 room,
+ backlogs,
                 sharedFiles,
                 controller,
                 ledgers,

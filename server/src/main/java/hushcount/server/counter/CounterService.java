@@ -84,6 +84,11 @@ public final class CounterService implements AutoCloseable {
         gauge(metrics, "keys", "Keys of open days in this node's copies", ShardStore::keyCount);
         gauge(metrics, "off_heap_bytes", "Memory of open days, without mapped files", ShardStore::offHeapBytes);
         gauge(metrics, "unsaved_bytes", "Closed minutes that wait for a checkpoint", ShardStore::unsavedBytes);
+        GaugeWithCallback.builder()
+                .name("hushcount_counter_behind_seconds")
+                .help("For how long the counters have not kept up with the ledgers' rows")
+                .callback(callback -> callback.call(behindFor().toMillis() / 1e3))
+                .register(metrics);
         views.onChange(() -> {
             driver.wake();
             checkpointer.wake();
@@ -116,6 +121,11 @@ public final class CounterService implements AutoCloseable {
     /** Changes while a copy counts the rows of minutes that are published already. */
     public long catchUpSteps() {
         return copies.all().stream().mapToLong(ShardCopy::catchUpSteps).sum();
+    }
+
+    /** For how long the counters have not kept up with the ledgers; zero while they do. */
+    public Duration behindFor() {
+        return driver.behindFor();
     }
 
     /** Whether a copy reads its files. */

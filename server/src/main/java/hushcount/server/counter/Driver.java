@@ -37,6 +37,7 @@ final class Driver implements AutoCloseable {
     private final Worker worker;
     private final ShardWorkers lanes;
     private final Pulls pulls;
+    private final CountingBacklog backlog;
     private final Gathering gathering = new Gathering();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final MinuteDelays delays;
@@ -55,7 +56,8 @@ final class Driver implements AutoCloseable {
         worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
         lanes = new ShardWorkers(env, "counter", Urgency.RELEASE, MOST_LANES);
         recoveries = env.pool("counter-recovery", Urgency.RELEASE, RECOVERY_THREADS);
-        this.delays = delays;
+        backlog = new CountingBacklog(env);
+this.delays = delays;
         this.copies = copies;
         this.views = views;
         this.peerFiles = peerFiles;
@@ -64,6 +66,11 @@ final class Driver implements AutoCloseable {
 
     void start() {
         worker.start();
+    }
+
+    /** See {@link CountingBacklog#age}. */
+    Duration behindFor() {
+        return backlog.age();
     }
 
     void wake() {
@@ -95,11 +102,13 @@ final class Driver implements AutoCloseable {
         Collection<ShardCopy> held = copies.all();
         List<Arrival> arrivals = pulls.takeArrivals();
         gathering.took(arrivals, now);
+        backlog.roundBegins();
         if (!wasWoken && !arrivals.isEmpty() && arrivals.stream().allMatch(Arrival::isMidMinute)) {
             lanes.forEachUnhurried(held, copy -> feed(copy, arrivals, view));
         } else {
             feedAndAdvance(held, arrivals, view);
         }
+        backlog.roundEnds(arrivals.stream().anyMatch(Arrival::isFull));
         ReleasePause releasePause = new ReleasePause(env.currentTimeMillis());
         boolean wasInLull = inLull;
         pulls.renew(awake(held, releasePause), arrivals);

@@ -36,7 +36,6 @@ final class Gathering {
     private static boolean mayWait(Arrival arrival, int minute) {
         return arrival.isMidMinute()
                 && arrival.from().openMinute() == minute
-                && arrival.outcome() instanceof Deltas deltas
-                && deltas.bytes() < DeltaFeed.ENOUGH_BYTES;
+                && !arrival.isFull();
     }
 }

@@ -31,6 +31,11 @@ final class Pulls {
     private boolean doubted = true;
 
     record Arrival(Cursor from, BitSet shards, Outcome outcome) {
+        /** Whether more rows may have been ready. */
+        boolean isFull() {
+            return outcome instanceof Deltas deltas && deltas.bytes() >= DeltaFeed.ENOUGH_BYTES;
+        }
+
         /** Such rows close no minute, and change nothing that a copy reports. */
         boolean isMidMinute() {
             return outcome instanceof Deltas deltas && !seals(from, deltas);

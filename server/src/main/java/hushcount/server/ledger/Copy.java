@@ -34,12 +34,12 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one ledger shard. */
 final class Copy implements FeedServer.Source {
-    /** About a second's applying. */
-    private static final long MOST_UNAPPLIED_BYTES = 64 << 20;
+    
 
     final UpgradingMachine machine;
     final Replica replica;
     final Proposer proposer;
+    final Throttle throttle;
     final PlacementReconciler reconciler;
 
     /** As the newest view has it. */
@@ -58,6 +58,7 @@ final class Copy implements FeedServer.Source {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
+ this.throttle = new Throttle(env);
         this.proposer = new Proposer(env, replica, machine.logOn(replica), wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
@@ -132,9 +133,8 @@ final class Copy implements FeedServer.Source {
         return machine.fenceFloor() < orderedFloor();
     }
 
-    /** Whether it has taken on more than it has worked off, so that a takeover here would be slow. */
-    boolean isBehind() {
-        return machine.isBehind() || (machine.keepsStateInFiles() && replica.unappliedBytes() > MOST_UNAPPLIED_BYTES);
+    CopyBacklog backlog() {
+        return machine.backlog(machine.keepsStateInFiles() ? replica.unappliedBytes() : 0);
     }
 
     boolean mayJudge(@Nullable View view) {

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.leader.Heirs;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.identity.Genesis;
@@ -49,6 +50,8 @@ sealed class EffectsMachine implements ReplicatedMachine, ErasableEntries, AutoC
     private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
     private static final byte[] APPLIED = {1};
     static final byte[] NOT_APPLIED = {};
+    /** Slots of this size open in about a tenth of a second. */
+    private static final long SMALL_SHARD_BYTES = 16 << 20;
 
     /** What the machine needs of its node. None of these may wait for the machine. */
     interface Surroundings {
@@ -174,10 +177,9 @@ sealed class EffectsMachine implements ReplicatedMachine, ErasableEntries, AutoC
         return state == null ? 0 : state.files.pendingBytes();
     }
 
-    /** Whether its files have so much upkeep waiting that the shard should take no more events. */
-    boolean isBehind() {
+    CopyBacklog backlog(long unappliedBytes) {
         Loaded state = loaded;
-        return state != null && setting.limits.isBehind(state.files, state.judge.neededBytes());
+        return state == null ? CopyBacklog.NONE : new CopyBacklog(unappliedBytes, state.files.pendingBytes(), state.files.overdueBytes(), state.judge.neededBytes());
     }
 
     long slotBytes() {
@@ -189,10 +191,15 @@ sealed class EffectsMachine implements ReplicatedMachine, ErasableEntries, AutoC
         return slotAllowance > 0;
     }
 
-    /** Whether a lead should wait while it opens its slots. A follower without an allowance stays cold, so none waits for that. */
-    boolean isWarmingUp() {
+    Heirs.Warmth warmth() {
         Loaded state = loaded;
-        return state != null && hasAllowance() && !state.judge.isWarm();
+        if (state != null && hasAllowance() && !state.judge.isWarm()) {
+            return Heirs.Warmth.WARMING;
+        }
+        if (state == null || state.judge.neededBytes() <= SMALL_SHARD_BYTES) {
+            return Heirs.Warmth.SMALL;
+        }
+        return hasAllowance() ? Heirs.Warmth.WARM : Heirs.Warmth.COLD;
     }
 
     /** Sets the memory that open slots may take. */

@@ -2,12 +2,13 @@ package hushcount.server.ledger;
 
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
+import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Takes producers' requests apart for this node's copies, and puts their answers together. */
 final class Intake {
@@ -15,16 +16,15 @@ final class Intake {
     private final Map<Integer, Copy> copies;
     private final LedgerReplicas replicas;
     private final Lease lease;
-    private final Predicate<Copy> hasRoom;
+    private final BiPredicate<Copy, EventBatch> hasRoom;
     private final LedgerMetrics metrics;
 
-    /** @param hasRoom whether a shard's nodes have the memory and disk for more events */
+    /** @param hasRoom whether a shard's nodes have the memory, the disk and the time for a batch */
     Intake(
             ClusterView cluster,
             Map<Integer, Copy> copies,
             LedgerReplicas replicas,
-            Lease lease,
-            Predicate<Copy> hasRoom,
+            Lease lease, BiPredicate<Copy, EventBatch> hasRoom,
             LedgerMetrics metrics) {
         this.cluster = cluster;
         this.copies = copies;
@@ -60,7 +60,7 @@ final class Intake {
         Copy copy = copies.get(part.shard());
         View view = cluster.current();
         if (copy != null) {
-            return copy.ingest(part.batch(), lease.holds() && copy.mayJudge(view) && hasRoom.test(copy));
+            return copy.ingest(part.batch(), lease.holds() && copy.mayJudge(view) && hasRoom.test(copy, part.batch()));
         }
         boolean starting = view == null || replicas.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());

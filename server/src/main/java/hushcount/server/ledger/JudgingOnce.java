@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Urgency;
+import java.util.function.Predicate;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.raft.RaftHost;
@@ -22,6 +24,8 @@ final class JudgingOnce implements AutoCloseable {
 
     /** A key in a folder that was being renamed or copied in is found the next time. */
     private static final Duration SWEEP_GAP = Duration.ofMinutes(1);
+
+    private static final double URGENT_PRESSURE = 0.5;
 
     private final Environment env;
     private final Genesis genesis;
@@ -73,14 +77,14 @@ final class JudgingOnce implements AutoCloseable {
     }
 
     /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
-    void divideMemory(NodeMemory memory) {
+    void divideMemory(NodeMemory memory, Predicate<Copy> isHeir) {
         List<EffectsMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
         long budgetBytes = memory.roomBytes();
         for (Copy copy : copies) {
             EffectsMachine machine = copy.machine;
             machines.add(machine);
-            claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
+            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy)), machine.neededBytes()));
             budgetBytes += machine.slotBytes();
         }
         long[] allowances = SlotMemory.divide(budgetBytes, claims);
@@ -94,6 +98,16 @@ final class JudgingOnce implements AutoCloseable {
     public void close() {
         upkeep.close();
         threads.close();
+    }
+
+    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir) {
+        if (copy.replica.isLeader()) {
+            return SlotMemory.Rank.LEADER;
+        }
+        if (copy.machine.hasAllowance()) {
+            return isHeir ? SlotMemory.Rank.WARM_HEIR : SlotMemory.Rank.WARM;
+        }
+        return isHeir ? SlotMemory.Rank.HEIR : SlotMemory.Rank.COLD;
     }
 
     /** Erases in Raft's logs and snapshots, also of replicas that have no leader or do not run. Each machine knows of it first. */
@@ -121,6 +135,9 @@ final class JudgingOnce implements AutoCloseable {
 
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
     private Duration tendFiles() throws IOException {
+        // On a saturated core it otherwise gets too small a share, and the debt would make a takeover slow.
+        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
+        (isBehind ? Urgency.VERDICT : Urgency.BULK).adopt();
         boolean mayBeMore = false;
         IOException failure = null;
         for (Copy copy : copies) {

@@ -1,5 +1,9 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.leader.Heirs;
+import hushcount.server.view.LedgerShard;
+import hushcount.wire.EventBatch;
+import java.util.function.Supplier;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
@@ -47,13 +51,16 @@ public final class LedgerService implements AutoCloseable {
     private record SnapshotOf(int shard) {}
 
     private final Environment env;
-    private final ClusterView cluster;
+    private final String self;
+ private final ClusterView cluster;
     private final Lease lease;
     private final Horizon horizon;
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
-    private final Worker upkeep;
+    private final Backlogs backlogs = new Backlogs(copies.values());
+ private final Heirs heirs;
+ private final Worker upkeep;
     private final DiskGuard disk;
     private final Upgrade upgrade;
     private final OlderDaySweeper sweeper;
@@ -82,14 +89,16 @@ public final class LedgerService implements AutoCloseable {
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
 
         this.env = env;
-        this.cluster = cluster;
+        self = peers.self();
+this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
         horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
-        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, this::shardsBehind);
+        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, backlogs::pressures);
+        heirs = new Heirs(env, shard -> Optional.ofNullable(copies.get(shard)).map(copy -> copy.machine.warmth()).orElse(Heirs.Warmth.SMALL));
         // A node that would refuse all events is not fit to lead.
         LeaderFitness fitness = new LeaderFitness(
                 env,
@@ -97,8 +106,7 @@ public final class LedgerService implements AutoCloseable {
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
-                        .filter(copy -> !copy.machine.isWarmingUp())
-                        .map(copy -> copy.replica));
+                        .map(copy -> copy.replica), heirs);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
@@ -171,6 +179,16 @@ public final class LedgerService implements AutoCloseable {
         capacity.shareMemory(counterBytes, countersHaveRoom);
     }
 
+    /** Events are slowed once the counters of most of a shard's nodes have been behind for long. */
+    public void watchCounters(Supplier<Duration> behindFor) {
+        backlogs.watchCounters(behindFor);
+    }
+
+    /** See {@link NodeReport#backlogs}. */
+    public List<String> backlogs() {
+        return backlogs.describe();
+    }
+
     /** For a node that is about to stop. */
     public void declineToLead() {
         stopping = true;
@@ -216,16 +234,25 @@ public final class LedgerService implements AutoCloseable {
         return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
-    private boolean hasRoom(Copy copy) {
+    /** The throttle is asked last, since it charges for what it admits. */
+    private boolean hasRoom(Copy copy, EventBatch batch) {
+        LedgerShard shard = copy.shard;
+        CopyBacklog own = copy.backlog();
         return capacity.hasDisk()
                 && capacity.hasMemory()
-                && !copy.isBehind()
-                && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
+                && !own.endangersHeap()
+                && room.onOtherNodes(shard.id(), shard.placement())
+                && copy.throttle.admits(batch.size(), Math.max(own.pressure(), room.pressureOnMajority(shard.id(), shard.placement(), backlogs.countersPressure())));
+    }
+
+    /** A preferred leader counts from its start, so that no other follower takes its memory first. */
+    private boolean isHeir(Copy copy) {
+        return heirs.isOffered(copy.shard.id()) || copy.shard.placement().target().getFirst().equals(self);
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        once.divideMemory(capacity.memory());
+        once.divideMemory(capacity.memory(), this::isHeir);
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -248,13 +275,6 @@ public final class LedgerService implements AutoCloseable {
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
-    }
-
-    private List<Integer> shardsBehind() {
-        return copies.values().stream()
-                .filter(Copy::isBehind)
-                .map(copy -> copy.shard.id())
-                .toList();
     }
 
     private LongSummaryStatistics copyBytes() {

@@ -1,5 +1,8 @@
 package hushcount.server.ledger;
 
+import java.util.HashMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -19,11 +22,14 @@ import java.util.function.Supplier;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class PeerCapacity {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final Duration REFRESH = Duration.ofSeconds(1);
+    /** A throttle that went by older news would overshoot. */
+    private static final Duration REFRESH_IN_BACKLOG = Duration.ofMillis(250);
+
     private static final Duration VALID = Duration.ofSeconds(5);
 
-    private record Answer(boolean disk, Set<Integer> fullShards, Set<Integer> shardsBehind, long atNanos) {}
+    private record Answer(boolean disk, Set<Integer> fullShards, Backlogs.Pressures pressures, long atNanos) {}
 
     private final Clock clock;
     private final Peers peers;
@@ -33,21 +39,22 @@ final class PeerCapacity {
     /**
      * @param disk whether this node's disk has room
      * @param fullShards the shards whose copies here would grow with more events, and have no memory for that
-     * @param shardsBehind the shards whose copies here have a backlog of entries or of their files' upkeep
+     * @param backlogs of this node
      */
     PeerCapacity(
             Clock clock,
             Peers peers,
             BooleanSupplier disk,
             Supplier<List<Integer>> fullShards,
-            Supplier<List<Integer>> shardsBehind) {
+            Supplier<Backlogs.Pressures> backlogs) {
         this.clock = clock;
         this.peers = peers;
         peers.register(PeerMethod.ROOM, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
-            // No shard has the number 0, so the sign tells the two kinds apart.
-            fullShards.get().forEach(answer::writeSignedVarint);
-            shardsBehind.get().forEach(shard -> answer.writeSignedVarint(-shard));
+            Backlogs.Pressures pressures = backlogs.get();
+            answer.writeLong(Double.doubleToLongBits(pressures.counters())).writeVarint(pressures.byShard().size());
+            pressures.byShard().forEach((shard, pressure) -> answer.writeVarint(shard).writeLong(Double.doubleToLongBits(pressure)));
+            fullShards.get().forEach(answer::writeVarint);
             return CompletableFuture.completedFuture(answer.toByteArray());
         });
     }
@@ -55,7 +62,7 @@ final class PeerCapacity {
     /**
      * For a leader that has room itself; never blocks. No copy that judges an older format's day may be out of memory, since
      * its node would be killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
-     * sealing. Likewise a copy may fall behind, if a majority keeps up, so that one of them can take over promptly.
+     * sealing. 
      */
     boolean onOtherNodes(int shard, Placement placement) {
         int fit = 1;
@@ -67,18 +74,39 @@ final class PeerCapacity {
                 return false;
             }
             if (answer != null && placement.members().contains(node)) {
-                boolean isFit = answer.disk() && !answer.shardsBehind().contains(shard);
-                fit += isFit ? 1 : 0;
-                anyUnfit |= !isFit;
+                fit += answer.disk() ? 1 : 0;
+ anyUnfit |= !answer.disk();
             }
         }
         return !anyUnfit || 2 * fit > placement.members().size();
     }
 
+    /**
+     * The {@linkplain Throttle pressure} on the slowest follower that a majority needs, or on the counters of a majority of the
+     * shard's nodes if that is higher. So one slow node holds nobody up while the others answer. Never blocks.
+     */
+    double pressureOnMajority(int shard, Placement placement, double ownCounters) {
+        List<Backlogs.Pressures> members = placement.members().stream()
+                .flatMap(node -> node.equals(peers.self())
+                        ? Stream.of(new Backlogs.Pressures(Map.of(), ownCounters))
+                        : recentAnswer(node).map(Answer::pressures).stream())
+                .toList();
+        int fasterMembers = placement.members().size() / 2;
+        return Math.max(
+                leastAfter(fasterMembers, members.stream().mapToDouble(member -> member.of(shard))),
+                leastAfter(fasterMembers, members.stream().mapToDouble(Backlogs.Pressures::counters)));
+    }
+
+    private static double leastAfter(int skipped, DoubleStream pressures) {
+        return pressures.sorted().skip(skipped).findFirst().orElse(0);
+    }
+
     private Optional<Answer> recentAnswer(String node) {
         long now = clock.nanoTime();
         Long asked = askedAtNanos.get(node);
-        if (asked == null || now - asked > REFRESH.toNanos()) {
+        Answer last = answers.get(node);
+        Duration gap = last == null || last.pressures().equals(Backlogs.Pressures.NONE) ? REFRESH : REFRESH_IN_BACKLOG;
+        if (asked == null || now - asked > gap.toNanos()) {
             askedAtNanos.put(node, now);
             var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.ROOM, new byte[0], REFRESH)
                     .thenAccept(bytes -> answers.put(node, read(bytes)));
@@ -90,12 +118,15 @@ final class PeerCapacity {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "an answer about room");
         boolean disk = in.readBoolean();
-        Set<Integer> fullShards = new HashSet<>();
-        Set<Integer> shardsBehind = new HashSet<>();
-        while (in.hasRemaining()) {
-            int shard = (int) in.readSignedVarint();
-            (shard > 0 ? fullShards : shardsBehind).add(Math.abs(shard));
+        double counters = Double.longBitsToDouble(in.readLong());
+        Map<Integer, Double> byShard = new HashMap<>();
+        for (int left = in.readVarint(); left > 0; left--) {
+            byShard.put(in.readVarint(), Double.longBitsToDouble(in.readLong()));
         }
-        return new Answer(disk, fullShards, shardsBehind, clock.nanoTime());
+        Set<Integer> fullShards = new HashSet<>();
+        while (in.hasRemaining()) {
+            fullShards.add(in.readVarint());
+        }
+        return new Answer(disk, fullShards, new Backlogs.Pressures(byShard, counters), clock.nanoTime());
     }
 }

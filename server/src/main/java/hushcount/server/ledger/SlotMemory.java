@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -10,8 +11,22 @@ final class SlotMemory {
     /** For a shard's first events, which come before the next division. */
     private static final long LEAST_GROWTH_BYTES = 4 << 20;
 
-    /** @param isWarm whether it had an allowance until now */
-    record Claim(boolean leads, boolean isWarm, long neededBytes) {
+    /** In the order in which they are served. */
+    enum Rank {
+        LEADER,
+        /** A follower that is about to lead, and has an allowance already. */
+        WARM_HEIR,
+        HEIR,
+        /** Any other follower that has an allowance already. */
+        WARM,
+        COLD
+    }
+
+    record Claim(Rank rank, long neededBytes) {
+        boolean leads() {
+            return rank == Rank.LEADER;
+        }
+
         /** With room to grow, and to hold a slot twice while a newer checkpoint of it is opened. */
         long wantedBytes() {
             return neededBytes + neededBytes / 4 + LEAST_GROWTH_BYTES;
@@ -28,11 +43,11 @@ final class SlotMemory {
                 .mapToLong(Claim::wantedBytes)
                 .sum();
         long left = budgetBytes - wantedByLeaders;
-        // Warm followers go first, and a cold one needs room to spare, so that followers do not keep changing places.
-        for (boolean warm : List.of(true, false)) {
+        // A cold one needs room to spare, so that followers do not keep changing places.
+        for (Rank rank : EnumSet.range(Rank.WARM_HEIR, Rank.COLD)) {
             for (int at = 0; at < allowances.length; at++) {
                 Claim claim = claims.get(at);
-                if (!claim.leads && claim.isWarm == warm && claim.wantedBytes() * (warm ? 1 : 2) <= left) {
+                if (claim.rank == rank && claim.wantedBytes() * (rank == Rank.COLD ? 2 : 1) <= left) {
                     allowances[at] = claim.wantedBytes();
                     left -= allowances[at];
                 }
@@ -40,7 +55,7 @@ final class SlotMemory {
         }
         double share = Math.max(0, wantedByLeaders + left) / (double) Math.max(1, wantedByLeaders);
         for (int at = 0; at < allowances.length; at++) {
-            if (claims.get(at).leads) {
+            if (claims.get(at).leads()) {
                 allowances[at] = (long) (share * claims.get(at).wantedBytes());
             }
         }

@@ -126,6 +126,7 @@ public final class Services implements AutoCloseable {
                     env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
             files.onArrival(counter::wake);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
+ ledger.watchCounters(counter::behindFor);
             controller = running.keep(new ControllerService(
                     env,
                     new Founding(genesis, permit, authority, env),
@@ -182,6 +183,7 @@ public final class Services implements AutoCloseable {
                 clockOffset(),
                 ledger.memory(),
                 ledger.room(),
+ ledger.backlogs(),
                 soundSharedFiles(),
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),

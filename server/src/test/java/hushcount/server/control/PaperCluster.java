@@ -64,6 +64,7 @@ public final class PaperCluster {
     public final Map<String, NodeRelease> releases = new HashMap<>();
     public final Set<String> failedDisks = new HashSet<>();
     public final Set<String> fullDisks = new HashSet<>();
+    public final Map<String, List<String>> backlogs = new HashMap<>();
     /** For each node named, the last minute that its counters save. */
     public final Map<String, Integer> stuckAt = new HashMap<>();
     /** Nodes that are up, but that the ledgers' leaders cannot reach. */
@@ -200,6 +201,7 @@ public final class PaperCluster {
                                 crowded.contains(node)
                                         ? Space.NONE
                                         : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
+ backlogs.getOrDefault(node, List.of()),
                                 withoutSharedFiles.contains(node)
                                         ? List.of()
                                         : state.view().sharedFiles(),

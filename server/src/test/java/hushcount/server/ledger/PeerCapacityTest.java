@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.Backlogs.Pressures;
+import java.util.Map;
 import static hushcount.server.ledger.BareLedgers.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,22 +35,33 @@ class PeerCapacityTest {
     }
 
     @Test
-    void aBacklogStopsTheShardUnlessAMajorityKeepsUp() {
+    void aBacklogSlowsTheShardUnlessAMajorityKeepsUp() {
         node("prompt", true, true);
-        nodeThatIsBehind("slow");
-        nodeThatIsBehind("slower");
-        until(() -> !leader.onOtherNodes(SHARD, on("slow", "slower")));
-        until(() -> leader.onOtherNodes(SHARD, on("slow", "prompt")));
-        assertThat(leader.onOtherNodes(SHARD + 1, on("slow", "slower"))).isTrue();
+        nodeThatIsBehind("slow", new Pressures(Map.of(SHARD, 1.5), 0));
+        nodeThatIsBehind("slower", new Pressures(Map.of(SHARD, 3.0), 0));
+
+        until(() -> leader.pressureOnMajority(SHARD, on("slower", "silent"), 0) == 3);
+        until(() -> leader.pressureOnMajority(SHARD, on("slow", "slower"), 0) == 1.5);
+        until(() -> leader.pressureOnMajority(SHARD, on("slow", "prompt"), 0) == 0);
+        assertThat(leader.pressureOnMajority(SHARD + 1, on("slow", "slower"), 0)).isZero();
+    }
+
+    @Test
+    void countersSlowAShardOnceThoseOfMostOfItsNodesAreBehind() {
+        node("prompt", true, true);
+        nodeThatIsBehind("slow", new Pressures(Map.of(), 1.5));
+
+        until(() -> leader.pressureOnMajority(SHARD, on("slow", "prompt"), 2) == 1.5);
+        assertThat(leader.pressureOnMajority(SHARD, on("slow", "prompt"), 0)).isZero();
     }
 
     private PeerCapacity node(String id, boolean disk, boolean memory) {
         return new PeerCapacity(
-                Environment.SYSTEM, network.join(id), () -> disk, () -> memory ? List.of() : List.of(SHARD), List::of);
+                Environment.SYSTEM, network.join(id), () -> disk, () -> memory ? List.of() : List.of(SHARD), () -> Pressures.NONE);
     }
 
-    private PeerCapacity nodeThatIsBehind(String id) {
-        return new PeerCapacity(Environment.SYSTEM, network.join(id), () -> true, List::of, () -> List.of(SHARD));
+    private PeerCapacity nodeThatIsBehind(String id, Pressures pressures) {
+        return new PeerCapacity(Environment.SYSTEM, network.join(id), () -> true, List::of, () -> pressures);
     }
 
     private static Placement on(String first, String second) {

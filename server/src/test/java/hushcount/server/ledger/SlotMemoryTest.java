@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.SlotMemory.Rank;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.ledger.SlotMemory.Claim;
@@ -9,9 +10,9 @@ import org.junit.jupiter.api.Test;
 
 class SlotMemoryTest {
     private static final long GB = 1 << 30;
-    private static final Claim LEADER = new Claim(true, true, GB);
-    private static final Claim WARM = new Claim(false, true, GB);
-    private static final Claim COLD = new Claim(false, false, GB);
+    private static final Claim LEADER = new Claim(Rank.LEADER, GB);
+    private static final Claim WARM = new Claim(Rank.WARM, GB);
+    private static final Claim COLD = new Claim(Rank.COLD, GB);
 
     @Test
     void withMemoryToSpareEveryCopyHoldsAllItsSlots() {
@@ -26,6 +27,15 @@ class SlotMemoryTest {
         assertThat(allowances[0]).isZero();
         assertThat(allowances[1]).isGreaterThan(GB);
         assertThat(allowances[2]).isGreaterThan(GB);
+    }
+
+    @Test
+    void anHeirTakesAWarmFollowersPlaceButNotAnotherHeirs() {
+        Claim heir = new Claim(Rank.HEIR, GB);
+        long wanted = heir.wantedBytes();
+
+        assertThat(SlotMemory.divide(3 * GB, List.of(WARM, LEADER, heir))).containsExactly(0, 3 * GB - wanted, wanted);
+        assertThat(SlotMemory.divide(3 * GB, List.of(heir, LEADER, new Claim(Rank.WARM_HEIR, GB)))).containsExactly(0, 3 * GB - wanted, wanted);
     }
 
     @Test

@@ -398,6 +398,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
+        heard.get().backlogs().forEach(backlog -> problems.add(node + ": " + backlog));
         if (leads.isShortOn(node)) {
             problems.add(
                     node

@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 
 /** Tells other nodes whether this one could lead a shard well, and asks them the same. */
 public final class LeaderFitness {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A replica that keeps up trails the leader's log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
@@ -27,15 +27,23 @@ public final class LeaderFitness {
     /** Also before a node that needed relief gets its own shards back. */
     static final Duration FULL_REST = Duration.ofMinutes(5);
 
+    /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
+    static final Duration TIME_TO_WARM = Duration.ofSeconds(8);
+
     private final Clock clock;
     private final Peers peers;
     private final IntFunction<Optional<Replica>> replicas;
+    private final Heirs heirs;
     private volatile long strainedNanos;
     private volatile long relievedNanos;
     private volatile long restNanos;
 
+    /** @param coldAfter see {@link Heirs#accepts} */
+    private record Terms(Duration rest, boolean urgent, Duration coldAfter) {}
+
     /** The function gives this node's replica of a shard. */
-    public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas) {
+    public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs) {
+ this.heirs = heirs;
         this.clock = clock;
         strainedNanos = clock.nanoTime() - Duration.ofDays(1).toNanos();
         relievedNanos = strainedNanos;
@@ -46,6 +54,10 @@ public final class LeaderFitness {
 
     String self() {
         return peers.self();
+    }
+
+    boolean needsWarming(int shard) {
+        return heirs.needsWarming(shard);
     }
 
     /** Notes that this node is too slow for a shard that it leads. */
@@ -66,21 +78,21 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
-        return ask(node, shard, lastIndex, rest, false);
+        // Without a rest it is a call for relief, which a copy whose slots must take turns cannot give.
+        return ask(node, shard, lastIndex, new Terms(rest, false, rest.isZero() ? Duration.ofDays(1) : TIME_TO_WARM));
     }
 
     /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
-    CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex) {
-        return ask(node, shard, lastIndex, Duration.ZERO, true);
+    CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex, Duration coldAfter) {
+ return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter));
     }
 
-    private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Duration rest, boolean urgent) {
+    private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
         ByteWriter request = new ByteWriter()
                 .writeByte(VERSION)
                 .writeVarint(shard)
                 .writeSignedVarint(lastIndex)
-                .writeVarint(rest.toNanos())
-                .writeBoolean(urgent);
+                .writeVarint(terms.rest.toNanos()).writeBoolean(terms.urgent).writeVarint(terms.coldAfter.toNanos());
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
@@ -89,7 +101,8 @@ public final class LeaderFitness {
     private byte[] answer(byte[] request) {
         ByteReader in = new ByteReader(request);
         in.expectVersion(VERSION, "a question about leading a ledger");
-        Optional<Replica> replica = replicas.apply(in.readVarint());
+        int shard = in.readVarint();
+ Optional<Replica> replica = replicas.apply(shard);
         long lastIndex = in.readSignedVarint();
         boolean keepsUp = replica.map(Replica::status)
                 .filter(status -> status.role() == ReplicaStatus.Role.FOLLOWER)
@@ -99,6 +112,7 @@ public final class LeaderFitness {
         boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong())
                 && now - strainedNanos >= AT_EASE.toNanos();
         boolean urgent = in.readBoolean();
-        return new ByteWriter().writeBoolean(keepsUp && (rested || urgent)).toByteArray();
+        boolean accepts = keepsUp && (rested || urgent) && heirs.accepts(shard, Duration.ofNanos(in.readVarlong()));
+        return new ByteWriter().writeBoolean(accepts).toByteArray();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import org.jspecify.annotations.Nullable;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.Replica;
@@ -33,6 +34,7 @@ public final class PlacementReconciler {
     private final LeaderFitness fitness;
     private long gapNanos = SHORTEST_GAP_NANOS;
     private long lastTryNanos;
+    private @Nullable Long leavingSinceNanos;
     private volatile long askedNanos;
 
     public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
@@ -52,7 +54,12 @@ public final class PlacementReconciler {
     public void tend(LedgerShard shard, boolean calm) {
         List<String> target = shard.placement().target();
         // Only a leader that leaves has to hand over.
-        if (calm || target.contains(fitness.self())) {
+        if (target.contains(fitness.self())) {
+            leavingSinceNanos = null;
+            replica.changeMembers(target);
+        } else if (calm && awaitsWarmHeir(shard)) {
+            standDown(shard);
+        } else if (calm) {
             replica.changeMembers(target);
         }
         ReplicaStatus status = replica.status();
@@ -83,7 +90,7 @@ public final class PlacementReconciler {
             if (!node.equals(fitness.self())) {
                 CompletableFuture<Boolean> willing = takesEvents
                         ? fitness.isFit(node, shard.id(), lastIndex, Duration.ZERO)
-                        : fitness.isAble(node, shard.id(), lastIndex);
+                        : fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO);
                 offerLead(node, willing, () -> {
                     fitness.relieved();
                     LOG.info("This node cannot serve ledger {} well, and offers its lead to {}", shard.id(), node);
@@ -92,14 +99,22 @@ public final class PlacementReconciler {
         }
     }
 
-    /** For a leader under maintenance. It is not too slow, so it needs no rest before it leads again. */
+    /** For a leader that is under maintenance, or leaves. It is not too slow, so it needs no rest before it leads again. */
     public void standDown(LedgerShard shard) {
         long lastIndex = replica.status().lastIndex();
         for (String node : shard.placement().target()) {
             if (!node.equals(fitness.self())) {
-                offerLead(node, fitness.isAble(node, shard.id(), lastIndex), () -> {});
+                offerLead(node, fitness.isAble(node, shard.id(), lastIndex, LeaderFitness.TIME_TO_WARM), () -> {});
             }
         }
+    }
+
+    /** Changing the members would hand the lead to any of them at once, warm or not. */
+    private boolean awaitsWarmHeir(LedgerShard shard) {
+        if (leavingSinceNanos == null) {
+            leavingSinceNanos = clock.nanoTime();
+        }
+        return fitness.needsWarming(shard.id()) && clock.nanoTime() - leavingSinceNanos < LONGEST_GAP_NANOS;
     }
 
     private void offerLead(String node, CompletableFuture<Boolean> willing, Runnable whenTried) {

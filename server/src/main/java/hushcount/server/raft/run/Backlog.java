@@ -16,6 +16,8 @@ public final class Backlog {
     /** Of one whose load is put off, or that is silent. */
     private static final long ENDLESS = Long.MAX_VALUE;
 
+    private static final long MOST_PUT_OFF_BYTES = 8 << 20;
+
     private final ReplicaParts parts;
     private final Health health;
     private final RatisRun run;
@@ -71,6 +73,10 @@ public final class Backlog {
     /** A replica that keeps up asks nobody. */
     private CompletableFuture<Boolean> isAwaited() {
         long own = weight();
+        // Applying to files costs far less than the leader's judging, and a takeover would wait for whatever was put off.
+        if (own > MOST_PUT_OFF_BYTES && run.driver().decides() && run.driver().keepsStateInFiles()) {
+            return CompletableFuture.completedFuture(true);
+        }
         boolean keepsUp = run.driver().decides()
                 && run.commitIndex() - run.driver().loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
         if (own == NONE || own == ENDLESS || keepsUp) {

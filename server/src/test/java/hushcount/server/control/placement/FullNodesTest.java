@@ -55,6 +55,16 @@ class FullNodesTest {
     }
 
     @Test
+    void aNodesBacklogsAreNamed() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        cluster.settle();
+        cluster.backlogs.put("n2", List.of("its counters have been behind for 12 s"));
+
+        cluster.plan();
+        assertThat(diagnosis(cluster).problems()).containsExactly("n2: its counters have been behind for 12 s");
+    }
+
+    @Test
     void aNodeWhoseMemoryIsNearlyFullIsNamedAndGivesUpCountersButNoLedger() {
         PaperCluster cluster = new PaperCluster(9, 3);
         cluster.settle();

@@ -44,6 +44,7 @@ class PlacementReconcilerTest {
     private final LeaderFitness b = node("b", 50);
     private final LeaderFitness c = node("c", 1);
     private volatile boolean missesAVoter;
+    private volatile Heirs.Warmth warmth = Heirs.Warmth.SMALL;
 
     @Test
     void aStrainedLeaderHandsOverToAFollowerThatKeepsUpAndIsNotHandedBack() throws InterruptedException {
@@ -97,6 +98,34 @@ class PlacementReconcilerTest {
     }
 
     @Test
+    void theLeaderOfALargeShardLeavesToAWarmHeirUnlessNoneComes() throws InterruptedException {
+        warmth = Heirs.Warmth.WARM;
+        LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
+        PlacementReconciler reconciler = new PlacementReconciler(clock, replica(0), a);
+
+        reconciler.tend(moving, true);
+        assertThat(commands.take()).isEqualTo("transferLeadership c");
+
+        clock.nanos = Duration.ofSeconds(21).toNanos();
+        reconciler.tend(moving, true);
+        assertThat(commands).containsExactly("changeMembers [b, c, d]");
+    }
+
+    @Test
+    void aColdCopyRelievesNobodyAndTakesAPlannedLeadOnlyAfterOthersHadTimeToWarm() {
+        warmth = Heirs.Warmth.COLD;
+        assertThat(a.isAble("c", 1, 100, LeaderFitness.TIME_TO_WARM).join()).isFalse();
+        assertThat(a.isAble("c", 1, 100, Duration.ZERO).join()).isTrue();
+
+        clock.nanos = LeaderFitness.TIME_TO_WARM.toNanos();
+        assertThat(a.isAble("c", 1, 100, LeaderFitness.TIME_TO_WARM).join()).isTrue();
+        assertThat(a.isFit("c", 1, 100, Duration.ZERO).join()).isFalse();
+
+        warmth = Heirs.Warmth.WARMING;
+        assertThat(a.isAble("c", 1, 100, LeaderFitness.TIME_TO_WARM).join()).isFalse();
+    }
+
+    @Test
     void oneThatStaysChangesTheMembersAtAnyTime() {
         new PlacementReconciler(Environment.SYSTEM, replica(0), b).tend(SHARD, at(58_000));
         assertThat(commands).containsExactly("changeMembers [a, b, c]");
@@ -119,7 +148,7 @@ class PlacementReconcilerTest {
     }
 
     private LeaderFitness node(String id, int unapplied) {
-        return new LeaderFitness(clock, network.join(id), _ -> Optional.of(replica(unapplied)));
+        return new LeaderFitness(clock, network.join(id), _ -> Optional.of(replica(unapplied)), new Heirs(clock, _ -> warmth));
     }
 
     private Replica replica(int unapplied) {
