@@ -64,7 +64,7 @@ public final class LedgerService implements AutoCloseable {
     private final DiskGuard disk;
     private final Upgrade upgrade;
     private final OlderDaySweeper sweeper;
-    private final JudgingOnce once;
+    private final MachineUpkeep machines;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
@@ -111,11 +111,11 @@ this.cluster = cluster;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
         RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
-        once = new JudgingOnce(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
+        machines = new MachineUpkeep(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
-                (origin, shard, folder) -> once.newMachine(origin, shard, folder, surroundings, upgrade),
+                (origin, shard, folder) -> machines.newMachine(origin, shard, folder, surroundings, upgrade),
                 peers.self(),
                 fitness,
                 directory,
@@ -226,7 +226,7 @@ this.cluster = cluster;
             copy.proposer.close();
             copy.machine.close();
         }
-        once.close();
+        machines.close();
     }
 
     private boolean isUnderMaintenance(String node) {
@@ -252,7 +252,7 @@ this.cluster = cluster;
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        once.divideMemory(capacity.memory(), this::isHeir);
+        machines.divideMemory(capacity.memory(), this::isHeir);
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -307,7 +307,7 @@ this.cluster = cluster;
         }
     }
 
-    private final class Surroundings implements EffectsMachine.Surroundings {
+    private final class Surroundings implements LedgerMachine.Surroundings {
         private final RaftHost raft;
 
         Surroundings(RaftHost raft) {
@@ -338,7 +338,7 @@ this.cluster = cluster;
 
         @Override
         public void filesGrew() {
-            once.filesGrew();
+            machines.filesGrew();
         }
 
         @Override
