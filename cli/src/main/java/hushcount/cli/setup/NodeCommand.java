@@ -1,5 +1,6 @@
 package hushcount.cli.setup;
 
+import hushcount.server.store.SystemCalls;
 import hushcount.cli.api.Failure;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
@@ -28,6 +29,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** An idle node takes about 640 MiB. With less it would start, refuse every event, and ask for more nodes. */
     private static final long LEAST_MEBIBYTES = 768;
+    /** Ahead of the compilers, which on one core would else spend most of the start on code that runs only once. */
+    private static final int STARTING_NICE = -11;
 
     @Option(
             names = "--dir",
@@ -52,6 +55,7 @@ public final class NodeCommand implements Callable<Integer> {
                     + " machine, such as DIR/nodes/n1.");
         }
         requireMemory(Environment.SYSTEM.memoryBytes());
+        SystemCalls.setOwnNiceValue(STARTING_NICE);
         adoptJdkLogs();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         Thread.setDefaultUncaughtExceptionHandler(

@@ -55,7 +55,8 @@ final class Driver implements AutoCloseable {
         this.env = env;
         worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
         lanes = new ShardWorkers(env, "counter", Urgency.RELEASE, MOST_LANES);
-        recoveries = env.pool("counter-recovery", Urgency.RELEASE, RECOVERY_THREADS);
+        // At a start, the release waits for the ledgers just as much, and so do events.
+ recoveries = env.pool("counter-recovery", Urgency.VERDICT, RECOVERY_THREADS);
         backlog = new CountingBacklog(env);
 this.delays = delays;
         this.copies = copies;

@@ -21,7 +21,7 @@ record CopyBacklog(long unappliedBytes, long unwrittenBytes, long overdueBytes, 
 
     /** The same for the parts that the files' upkeep works off. */
     double filesPressure() {
-        return Math.max(unwrittenBytes / LIMIT_BYTES, overdueBytes / Math.max(LIMIT_BYTES, slotBytes / 4.0));
+        return Math.max(unwrittenBytes / LIMIT_BYTES, overdueBytes / Math.max(2 * LIMIT_BYTES, slotBytes / 2.0));
     }
 
     /** Whether the disk seems to have stopped, so that even a trickle of events would fill the heap. */

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import java.util.concurrent.Executor;
@@ -10,6 +11,9 @@ import java.util.concurrent.RejectedExecutionException;
 final class JudgingThreads implements AutoCloseable {
     /** A look-up is a few small reads that mostly wait, so more run at once than there are processors. */
     private static final int LOOK_UP_THREADS = 8;
+
+    /** The entries that wait for any shard's judge, all of which are in the heap. */
+    final AtomicLong queuedBytes = new AtomicLong();
 
     private final ExecutorService judges;
     private final ExecutorService lookUps;

@@ -60,6 +60,7 @@ public final class LedgerService implements AutoCloseable {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Backlogs backlogs = new Backlogs(copies.values());
  private final Heirs heirs;
+ private final LeaderFitness fitness;
  private final Worker upkeep;
     private final DiskGuard disk;
     private final Upgrade upgrade;
@@ -100,7 +101,7 @@ this.cluster = cluster;
         room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, backlogs::pressures);
         heirs = new Heirs(env, shard -> Optional.ofNullable(copies.get(shard)).map(copy -> copy.machine.warmth()).orElse(Heirs.Warmth.SMALL));
         // A node that would refuse all events is not fit to lead.
-        LeaderFitness fitness = new LeaderFitness(
+        fitness = new LeaderFitness(
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
@@ -252,7 +253,7 @@ this.cluster = cluster;
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        machines.divideMemory(capacity.memory(), this::isHeir);
+        machines.divideMemory(capacity.memory(), this::isHeir, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.leader.Heirs.Warmth;
 import hushcount.env.Urgency;
 import java.util.function.Predicate;
 import hushcount.env.Environment;
@@ -77,14 +78,16 @@ final class MachineUpkeep implements AutoCloseable {
     }
 
     /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
-    void divideMemory(NodeMemory memory, Predicate<Copy> isHeir) {
+    void divideMemory(NodeMemory memory, Predicate<Copy> isHeir, boolean isAtEase) {
+        boolean hasTime = isAtEase && copies.stream().noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
+                || ((copy.replica.isLeader() || isHeir.test(copy)) && copy.machine.warmth() == Warmth.WARMING));
         List<LedgerMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
         long budgetBytes = memory.roomBytes();
         for (Copy copy : copies) {
             LedgerMachine machine = copy.machine;
             machines.add(machine);
-            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy)), machine.neededBytes()));
+            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy), hasTime), machine.neededBytes()));
             budgetBytes += machine.slotBytes();
         }
         long[] allowances = SlotMemory.divide(budgetBytes, claims);
@@ -100,14 +103,18 @@ final class MachineUpkeep implements AutoCloseable {
         threads.close();
     }
 
-    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir) {
+    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean hasTime) {
         if (copy.replica.isLeader()) {
             return SlotMemory.Rank.LEADER;
         }
-        if (copy.machine.hasAllowance()) {
-            return isHeir ? SlotMemory.Rank.WARM_HEIR : SlotMemory.Rank.WARM;
+        boolean hasAllowance = copy.machine.hasAllowance();
+        if (isHeir) {
+            return hasAllowance ? SlotMemory.Rank.WARM_HEIR : SlotMemory.Rank.HEIR;
         }
-        return isHeir ? SlotMemory.Rank.HEIR : SlotMemory.Rank.COLD;
+        if (!hasTime && 2 * copy.machine.slotBytes() < copy.machine.neededBytes()) {
+            return SlotMemory.Rank.PUT_OFF;
+        }
+        return hasAllowance ? SlotMemory.Rank.WARM : SlotMemory.Rank.COLD;
     }
 
     /** Erases in Raft's logs and snapshots, also of replicas that have no leader or do not run. Each machine knows of it first. */

@@ -24,17 +24,23 @@ final class SerialExecutor implements Executor {
             }
             isScheduled = true;
         }
-        pool.execute(this::runAll);
+        pool.execute(this::runNext);
     }
 
-    private void runAll() {
-        for (Runnable task = next(); task != null; task = next()) {
-            task.run();
+    /** One task at a turn, so that a follower with a long queue keeps no leader from the pool's threads. */
+    private void runNext() {
+        takeNext().run();
+        if (hasMore()) {
+            pool.execute(this::runNext);
         }
     }
 
-    private synchronized @Nullable Runnable next() {
+    private synchronized Runnable takeNext() {
+        return tasks.remove();
+    }
+
+    private synchronized boolean hasMore() {
         isScheduled = !tasks.isEmpty();
-        return tasks.poll();
+        return isScheduled;
     }
 }

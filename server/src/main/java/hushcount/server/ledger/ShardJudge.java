@@ -24,8 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
 final class ShardJudge {
-    /** A follower whose open slots are so far behind its log lets them go, since opening them again is cheaper. */
-    private static final long MOST_QUEUED_BYTES = 32 << 20;
+    /** While a node's open slots are so far behind their logs, followers let theirs go, and so need not replay. */
+    private static final long MOST_QUEUED_BYTES = 48 << 20;
 
     /** What it needs of its machine. */
     interface Owner {
@@ -48,7 +48,7 @@ final class ShardJudge {
     private final JudgingThreads threads;
     private final Executor judge;
     private final Judging judging;
-    private final AtomicLong queuedBytes = new AtomicLong();
+    
     private volatile long slotBytes;
     private volatile long neededBytes;
     private volatile boolean isWarm;
@@ -111,9 +111,9 @@ final class ShardJudge {
 
     /** Calls of this and of {@link #filesChanged} must be in the order of their commits. */
     void applied(JudgedEntry entry, int bytes, Commit commit) {
-        queuedBytes.addAndGet(bytes);
+        threads.queuedBytes.addAndGet(bytes);
         post(() -> {
-            if (queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
+            if (threads.queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
                 judging.coolDown();
             }
             judging.applied(entry, commit);

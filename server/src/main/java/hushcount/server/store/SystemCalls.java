@@ -82,8 +82,16 @@ public final class SystemCalls {
         }
     }
 
-    /** Linked at first use, since other systems lack it. */
+    /** Sets the calling thread's nice value, if the process may. Unlike a Java priority, the threads that it starts do not inherit it. */
+    public static void setOwnNiceValue(int nice) {
+        if (NativeMemory.ON_LINUX) {
+            NativeMemory.call(Linux.SETPRIORITY, 0, 0, nice);
+        }
+    }
+
+    /** Linked at first use, since other systems lack them or give them another meaning. */
     private static final class Linux {
+        static final MethodHandle SETPRIORITY = NativeMemory.link("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
         static final MethodHandle ADJTIMEX = NativeMemory.link("adjtimex", FunctionDescriptor.of(JAVA_INT, ADDRESS));
     }
 

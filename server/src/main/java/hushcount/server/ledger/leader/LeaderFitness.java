@@ -65,6 +65,11 @@ public final class LeaderFitness {
         strainedNanos = clock.nanoTime();
     }
 
+    /** Whether this node has lately been prompt for all the shards that it leads. */
+    public boolean isAtEase() {
+        return clock.nanoTime() - strainedNanos >= AT_EASE.toNanos();
+    }
+
     /** Notes that this node gives a shard away for that reason. */
     synchronized void relieved() {
         long since = clock.nanoTime() - relievedNanos;
@@ -110,7 +115,7 @@ public final class LeaderFitness {
                 .isPresent();
         long now = clock.nanoTime();
         boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong())
-                && now - strainedNanos >= AT_EASE.toNanos();
+                && isAtEase();
         boolean urgent = in.readBoolean();
         boolean accepts = keepsUp && (rested || urgent) && heirs.accepts(shard, Duration.ofNanos(in.readVarlong()));
         return new ByteWriter().writeBoolean(accepts).toByteArray();

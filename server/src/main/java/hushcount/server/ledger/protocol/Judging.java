@@ -51,7 +51,7 @@ public final class Judging {
         this.host = host;
         this.limits = limits;
         this.recent = new Recent(first);
-        this.slots = new OpenSlots(host, recent, this::step);
+        this.slots = new OpenSlots(host, recent, 2L * limits.proposedBytes(), this::step);
         this.judge = new BatchJudge(countKey, host);
     }
 

@@ -34,12 +34,19 @@ final class OpenSlots {
 
     private final Host host;
     private final Recent recent;
-    private final Runnable whenOpened;
+    private final long mostRecentBytes;
+private final Runnable whenOpened;
     private final TreeMap<Integer, DaySlots> days = new TreeMap<>();
     private int firstKeptDay;
     private int openDay;
+    /** Those that hold a commit. */
+    private int openings;
+    /** The one of them that nobody awaits. A busy node may give it next to no time. */
+    private @Nullable Opening spare;
 
-    OpenSlots(Host host, Recent recent, Runnable whenOpened) {
+    /** @param mostRecentBytes an opening that nobody awaits is given up once so many effects are kept for it */
+    OpenSlots(Host host, Recent recent, long mostRecentBytes, Runnable whenOpened) {
+        this.mostRecentBytes = mostRecentBytes;
         this.host = host;
         this.recent = recent;
         this.whenOpened = whenOpened;
@@ -127,12 +134,16 @@ final class OpenSlots {
         HashRange range = recent.newest().standing.range();
         long allowance = host.slotAllowance();
         evict(allowance, range.first(), false);
-        if (neededBytes() <= allowance && allowance > 0) {
-            for (long last = openAt(range.first(), range.last(), false); last != range.last(); ) {
+        if (spare != null && recent.bytesAfter(spare.from) > mostRecentBytes) {
+            spare.abandon();
+        }
+        // One at a time, since the heap must hold every entry that comes while an opening waits for its turn.
+        if (neededBytes() <= allowance && allowance > 0 && openings == 0) {
+            for (long last = openAt(range.first(), range.last(), false); last != range.last() && openings == 0; ) {
                 last = openAt(last + 1, range.last(), false);
             }
         }
-        if (placed().stream().noneMatch(one -> one.held.opening)) {
+        if (openings == 0) {
             days().stream().flatMap(this::outdated).findFirst().ifPresent(one -> renew(one, allowance));
         }
     }
@@ -254,6 +265,7 @@ final class OpenSlots {
         private final Commit from = recent.newest().retain();
         private final List<Slot> opened = new ArrayList<>();
         private @Nullable IOException failure;
+        private volatile boolean isAbandoned;
 
         Opening(DaySlots day, Held replaced, List<SlotInfo> wanted) {
             this.day = day;
@@ -263,13 +275,39 @@ final class OpenSlots {
 
         void start() {
             replaced.opening = true;
+            openings++;
+            if (!replaced.awaited) {
+                spare = this;
+            }
             host.start(this, replaced.awaited ? Kind.AWAITED_OPENING : Kind.SPARE_OPENING);
+        }
+
+        /** Lets go of its commit at once. Files may then vanish under it, so whatever it comes to is ignored. A slot that is in use is renewed with more urgency the next time. */
+        void abandon() {
+            isAbandoned = true;
+            releaseCommit();
+            if (!replaced.isGone) {
+                replaced.opening = false;
+                replaced.awaited = true;
+                if (replaced.slot == null) {
+                    day.remove(replaced);
+                }
+            }
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private void releaseCommit() {
+            from.release();
+            openings--;
+            if (spare == this) {
+                spare = null;
+            }
         }
 
         @Override
         public void run() {
             try {
-                for (int at = 0; at < wanted.size() && !replaced.isGone; at++) {
+                for (int at = 0; at < wanted.size() && !replaced.isGone && !isAbandoned; at++) {
                     opened.add(from.reading.open(day.day, wanted.get(at).range()));
                 }
             } catch (IOException e) {
@@ -281,6 +319,10 @@ final class OpenSlots {
 
         @Override
         public void finish() {
+            if (isAbandoned) {
+                opened.forEach(Slot::close);
+                return;
+            }
             boolean isWanted = !replaced.isGone && day.day >= host.firstKeptDay();
             if (isWanted && failure == null) {
                 day.remove(replaced);
@@ -291,8 +333,8 @@ final class OpenSlots {
             } else {
                 opened.forEach(Slot::close);
             }
-            from.release();
-            if (isWanted && failure != null) {
+            releaseCommit();
+ if (isWanted && failure != null) {
                 host.filesFailed(failure);
             } else {
                 whenOpened.run();

@@ -61,6 +61,14 @@ final class Recent {
         }
     }
 
+    /** Of the effects that are kept for as long as the commit is in use. */
+    long bytesAfter(Commit commit) {
+        return parts.stream()
+                .filter(part -> part.position.isAfter(commit.position))
+                .mapToLong(part -> (long) part.effects.count() * part.effects.size())
+                .sum();
+    }
+
     /** The bytes that will be left for rows of later minutes once all that is judged has been applied. */
     long roomAhead() {
         Commit newest = newest();

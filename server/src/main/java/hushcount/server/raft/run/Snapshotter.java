@@ -134,7 +134,8 @@ public final class Snapshotter {
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
             // Applying waits for a snapshot that falls far behind it.
-            (run.isLeader() ? Urgency.VERDICT : Urgency.BULK).adopt();
+            // One of links costs little, and holds up the upkeep of the files meanwhile.
+(run.isLeader() || driver.keepsStateInFiles() ? Urgency.VERDICT : Urgency.BULK).adopt();
             try {
                 writeAsAsked(driver);
             } finally {
