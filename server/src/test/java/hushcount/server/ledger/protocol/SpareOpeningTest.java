@@ -1,0 +1,91 @@
+package hushcount.server.ledger.protocol;
+
+import static hushcount.server.ledger.Fixtures.DAY;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.Caps;
+import hushcount.server.ledger.Fixtures;
+import hushcount.server.ledger.Fixtures.Event;
+import hushcount.wire.EventBatch;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An opening that nobody awaits holds all later entries in the heap, and a busy node may give it no time. */
+class SpareOpeningTest implements Request.Reply {
+    private static final long T0 = Minutes.startMillis(NOON);
+
+    private final Deque<byte[]> proposed = new ArrayDeque<>();
+    private int events;
+
+    @Test
+    void aFollowerOpensOneSlotAtATimeAndGivesUpAnOpeningThatFallsFarBehind(@TempDir Path directory) throws IOException {
+        try (var leader = copyIn(directory.resolve("leader")); var follower = copyIn(directory.resolve("follower"))) {
+            follower.allowance = 0;
+            while (events < 300) {
+                countOne(leader, follower);
+                follower.tendFiles();
+            }
+
+            follower.allowance = Long.MAX_VALUE / 4;
+            countOne(leader, follower);
+            assertThat(follower.reads).hasSize(1);
+
+            while (events < 500) {
+                countOne(leader, follower);
+                follower.tendFiles();
+            }
+            assertThat(follower.reads).as("with those that took its place").hasSizeGreaterThan(1);
+
+            while (!follower.reads.isEmpty() || !follower.mailbox.isEmpty()) {
+                (follower.mailbox.isEmpty() ? follower.reads.removeFirst() : follower.mailbox.removeFirst()).run();
+            }
+            assertThat(follower.judging.isWarm()).isTrue();
+        }
+    }
+
+    private SimulatedCopy copyIn(Path directory) throws IOException {
+        return new SimulatedCopy(directory, Fixtures.origin(NOON, 0), (_, _, entry) -> proposed.add(entry), new SplittableRandom(1));
+    }
+
+    /** The follower's reads get no turn. */
+    private void countOne(SimulatedCopy leader, SimulatedCopy follower) {
+        var rules = List.of(Fixtures.rules(DAY, new Caps(100, 2, 0)));
+        events++;
+        var batches = List.of(Fixtures.batch(new Event(events, events, T0, "x")));
+        leader.judging.submit(new Request(rules, T0, 0, 1, batches, this));
+        while (!proposed.isEmpty() || !leader.mailbox.isEmpty() || !leader.reads.isEmpty()) {
+            if (proposed.isEmpty()) {
+                (leader.mailbox.isEmpty() ? leader.reads.removeFirst() : leader.mailbox.removeFirst()).run();
+            } else {
+                assertThat(follower.apply(proposed.getFirst())).isPresent();
+                assertThat(leader.apply(proposed.removeFirst())).isPresent();
+            }
+        }
+        while (!follower.mailbox.isEmpty()) {
+            follower.mailbox.removeFirst().run();
+        }
+    }
+
+    @Override
+    public void committed(List<Verdicts> verdicts, long judgedMillis) {
+        assertThat(verdicts.getFirst().verdict(0)).isEqualTo(Verdict.COUNTED);
+    }
+
+    @Override
+    public void failed() {
+        throw new AssertionError("no proposal was lost");
+    }
+}
