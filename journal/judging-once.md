@@ -102,12 +102,11 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
 
 - Run the fault checker on more seeds, on five nodes, and with `--ordeals` and `--bulk`.
 - `CapPlanner` and `plan` size listeners by the older tables' `ListenerBytes`.
-- `status` and the metrics show no backlog. A shard refuses events once its leader, or too many followers for a majority, are behind (`LedgerLimits.isBehind`), but the limits are guesses, and the counters' backlog is not asked.
 
 **Speed, none of it tried**
 
 - Find the leader's cost with many light listeners first: `bench/run judging-once --kind ORDINARY`.
-- No wait after a fault has been measured at size. A lead is handed only to a copy that has finished warming up.
+- [Recovery](recovery.md#what-remains) has its own list.
 - Both followers stay warm if there is room. Warming one would halve that cost, but elections would have to favour it.
 - A round waits for all slots, and its look-ups do not overlap with the judging of the round before.
 - Each entry is copied twice as it is encoded, and its buffers are new. Rows are not summed before they are logged.

@@ -31,4 +31,6 @@ held it back. The nodes get the same bytes at the same time in both cases. P2 sa
 
 So the lateness has to outlast the outage. The default is an hour; the runs that refused events had minutes.
 
-**Tests.** `BacklogTest`. `KnownLimitsTest.aSecondFaultDoesNotWaitForALoad` is expected to fail: only a faster load shortens what is left.
+**Tests.** `BacklogTest`.
+
+**Since the ledger keeps files,** a load replays about 32 MiB of log and opens only the leaders' slots. What is left is mostly the start of a JVM on one core: see [recovery](../recovery.md). `bench/run recovery` shows it.
