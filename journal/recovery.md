@@ -63,7 +63,7 @@ Of a node's first 12.6 processor seconds, the compilers took 4.6, the counters 2
 
 Three nodes of one cluster were killed and started together under load, each with other options, twice. Times are processor seconds.
 
-| | Until the controller has a leader | The first 12 s |
+| | The first 6 s, about until the controller has a leader | The first 12 s |
 |---|---|---|
 | No cache | 7.1, 6.4 | 13.8, 12.8 |
 | An AOT cache with profiles | 4.6, 4.8 | 11.9, 11.7 |
