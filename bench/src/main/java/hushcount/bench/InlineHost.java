@@ -1,5 +1,7 @@
 package hushcount.bench;
 
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.wire.EventColumns;
@@ -9,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -20,7 +23,14 @@ public final class InlineHost implements Host {
     private final long slotAllowance;
     private final Deque<Map.Entry<Task, Task.Kind>> tasks = new ArrayDeque<>();
 
+    private final FrozenCatalogues catalogues;
+
     public InlineHost(Consumer<byte[]> proposals, long slotAllowance) {
+        this(proposals, slotAllowance, _ -> Optional.empty());
+    }
+
+    public InlineHost(Consumer<byte[]> proposals, long slotAllowance, LocalFiles files) {
+        catalogues = new FrozenCatalogues(files);
         this.proposals = proposals;
         this.slotAllowance = slotAllowance;
     }
@@ -68,6 +78,11 @@ public final class InlineHost implements Host {
     @Override
     public void findOlderIds(EventColumns events, int[] countedMinutes) {
         Arrays.fill(countedMinutes, -1);
+    }
+
+    @Override
+    public FrozenCatalogues catalogues() {
+        return catalogues;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package hushcount.privacy;
 
+import java.util.List;
+
 /**
  * Decides whether a listener's next event fits the caps of the main key or of one rollup. Immutable, and it allocates nothing.
  *
@@ -82,7 +84,16 @@ public final class CapRule {
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
                 : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
-        charges = new Charges(calibration.levelShares());
+        Publishing publishing = calibration.publishing(keyIndex);
+        charges = switch (publishing) {
+            case MINUTELY -> new Charges(calibration.levelShares());
+            case HOURLY ->
+                new Charges(
+                        Timetable.of(publishing).shares(),
+                        Timetable.of(publishing).step());
+            // One leaf gives n², which is enough under any tree, wherever it starts.
+            case DAILY, WATCHED -> new Charges(List.of(1.0), Tree.LEAVES);
+        };
     }
 
     public Fit fit(long listener, int[] keyStates, int minute) {

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Normal;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.SamplerError;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SamplerTest {
@@ -117,14 +121,26 @@ class SamplerTest {
     @ValueSource(doubles = {1, 0.325, 0.2})
     void theBoundOnSaltedNoisesErrorHoldsOnAverageOverTheMinutes(double fineWeight) {
         List<Double> shares = Tree.bestShares(fineWeight);
-        double sum = 0;
-        for (int minute = 0; minute < MINUTES; minute++) {
-            double gaussians = Math.sqrt(2 * minute + Tree.LEVELS);
-            double ofQuantiles = (RELATIVE_ERROR + 3 * 0x1p-53) * (gaussians + 14.3) + ABSOLUTE_ERROR * gaussians;
-            double ofFixedPoint = 0x1p-55 * Math.sqrt((18 * 18 + 1) * (minute + 1.0) + Tree.LEVELS);
-            double ofScaling = 2 * 0x1p-53 * 17;
-            sum += (ofQuantiles + ofFixedPoint + ofScaling) * Math.sqrt(Tree.covariance(shares, minute, minute));
-        }
+        double sum = IntStream.range(0, MINUTES)
+                .mapToDouble(minute -> errorOfSaltedNoise(shares, minute))
+                .sum();
         assertThat(sum / MINUTES).isLessThan(SamplerError.NOISE_ERROR);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HOURLY", "DAILY", "WATCHED"})
+    void inASmallerTreeItHoldsForEveryLeaf(Publishing publishing) {
+        Timetable timetable = Timetable.of(publishing);
+
+        assertThat(IntStream.range(0, timetable.leaves()))
+                .allMatch(leaf -> errorOfSaltedNoise(timetable.shares(), leaf) < SamplerError.NOISE_ERROR);
+    }
+
+    private static double errorOfSaltedNoise(List<Double> shares, int minute) {
+        double gaussians = Math.sqrt(2 * minute + Tree.LEVELS);
+        double ofQuantiles = (RELATIVE_ERROR + 3 * 0x1p-53) * (gaussians + 14.3) + ABSOLUTE_ERROR * gaussians;
+        double ofFixedPoint = 0x1p-55 * Math.sqrt((18 * 18 + 1) * (minute + 1.0) + Tree.LEVELS);
+        double ofScaling = 2 * 0x1p-53 * 17;
+        return (ofQuantiles + ofFixedPoint + ofScaling) * Math.sqrt(Tree.covariance(shares, minute, minute));
     }
 }

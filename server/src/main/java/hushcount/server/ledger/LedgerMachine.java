@@ -3,6 +3,7 @@ package hushcount.server.ledger;
 import hushcount.server.ledger.leader.Heirs;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
@@ -69,6 +70,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
+
+        FrozenCatalogues catalogues();
 
         /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
@@ -594,6 +597,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         @Override
         public void findOlderIds(EventColumns events, int[] countedMinutes) {
             LedgerMachine.this.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return surroundings.catalogues();
         }
 
         @Override

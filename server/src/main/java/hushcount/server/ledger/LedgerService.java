@@ -9,6 +9,8 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Space;
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.peer.PeerMethod;
@@ -73,6 +75,8 @@ public final class LedgerService implements AutoCloseable {
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
+    private volatile LocalFiles sharedFiles = _ -> Optional.empty();
+    private final FrozenCatalogues catalogues = new FrozenCatalogues(id -> sharedFiles.content(id));
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
@@ -188,6 +192,11 @@ this.cluster = cluster;
     /** See {@link NodeReport#backlogs}. */
     public List<String> backlogs() {
         return backlogs.describe();
+    }
+
+    /** Until this is called, the events of a day with a frozen catalogue wait. */
+    public void readCataloguesFrom(LocalFiles files) {
+        sharedFiles = files;
     }
 
     /** For a node that is about to stop. */
@@ -335,6 +344,11 @@ this.cluster = cluster;
             leads.wake();
             // A new leader's slots come before those of the node's followers.
             upkeep.wake();
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return catalogues;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.RefusalsByTime;
 import hushcount.server.ledger.protocol.Commit;
@@ -37,6 +38,8 @@ final class ShardJudge {
         long slotAllowance();
 
         void findOlderIds(EventColumns events, int[] countedMinutes);
+
+        FrozenCatalogues catalogues();
 
         /** The state must be loaded again. */
         void failed(IOException cause);
@@ -194,6 +197,11 @@ final class ShardJudge {
         @Override
         public void findOlderIds(EventColumns events, int[] countedMinutes) {
             owner.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return owner.catalogues();
         }
 
         @Override

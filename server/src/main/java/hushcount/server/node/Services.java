@@ -125,6 +125,7 @@ public final class Services implements AutoCloseable {
             counter = running.keep(new CounterService(
                     env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
             files.onArrival(counter::wake);
+            ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
  ledger.watchCounters(counter::behindFor);
             controller = running.keep(new ControllerService(
@@ -137,7 +138,8 @@ public final class Services implements AutoCloseable {
                     wallClock,
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
-                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap)));
+                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
+                    files));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,

@@ -17,9 +17,14 @@ public record MemoryShares(long machine) {
         return machine / 5 * 2;
     }
 
-    /** Self-set caps keep the listeners within this. Half as much again must fit when a peer fails, and the counters. */
+    /** Self-set caps keep the listeners that a node leads within this. Half as much again nearly fits when a zone fails. */
     public long plannedForListeners() {
-        return machine / 10 * 3;
+        return machine / 8 * 3;
+    }
+
+    /** Open slots leave this much free below the nearest limit, and so do copies that move to the node. */
+    public long margin() {
+        return machine / 8;
     }
 
     /** A ledger shard splits beyond this, so that a dead node's leads can be shared out, and each opens in a second or two. */
