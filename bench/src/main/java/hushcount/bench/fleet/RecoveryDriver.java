@@ -131,7 +131,7 @@ final class RecoveryDriver {
         List<RecoveryWatch.Seen> seen = new ArrayList<>();
         for (Step step : steps) {
             seen.add(watch.watch(step, plan.endOf(step)));
- Deadline.sleepUntil(plan.endOf(step));
+            Deadline.sleepUntil(plan.endOf(step));
             System.err.println(Instant.now() + " So far: "
                     + row(plan, step, seen.getLast()).json());
         }

@@ -89,7 +89,7 @@ final class StandInNode implements AutoCloseable {
                     ClockOffset.NONE,
                     MEMORY,
                     new Space(ROOM_BYTES, ROOM_BYTES),
- List.of(),
+                    List.of(),
                     List.of(),
                     NodeReport.ControllerCopy.WORKING,
                     List.of(),
@@ -107,7 +107,7 @@ final class StandInNode implements AutoCloseable {
                 ClockOffset.NONE,
                 MEMORY,
                 new Space(ROOM_BYTES, ROOM_BYTES),
- List.of(),
+                List.of(),
                 view.sharedFiles(),
                 NodeReport.ControllerCopy.WORKING,
                 topology.ledgers().stream()

@@ -43,7 +43,7 @@ public final class LeaderFitness {
 
     /** The function gives this node's replica of a shard. */
     public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs) {
- this.heirs = heirs;
+        this.heirs = heirs;
         this.clock = clock;
         strainedNanos = clock.nanoTime() - Duration.ofDays(1).toNanos();
         relievedNanos = strainedNanos;
@@ -89,7 +89,7 @@ public final class LeaderFitness {
 
     /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
     CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex, Duration coldAfter) {
- return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter));
+        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter));
     }
 
     private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
@@ -97,7 +97,9 @@ public final class LeaderFitness {
                 .writeByte(VERSION)
                 .writeVarint(shard)
                 .writeSignedVarint(lastIndex)
-                .writeVarint(terms.rest.toNanos()).writeBoolean(terms.urgent).writeVarint(terms.coldAfter.toNanos());
+                .writeVarint(terms.rest.toNanos())
+                .writeBoolean(terms.urgent)
+                .writeVarint(terms.coldAfter.toNanos());
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
@@ -107,15 +109,14 @@ public final class LeaderFitness {
         ByteReader in = new ByteReader(request);
         in.expectVersion(VERSION, "a question about leading a ledger");
         int shard = in.readVarint();
- Optional<Replica> replica = replicas.apply(shard);
+        Optional<Replica> replica = replicas.apply(shard);
         long lastIndex = in.readSignedVarint();
         boolean keepsUp = replica.map(Replica::status)
                 .filter(status -> status.role() == ReplicaStatus.Role.FOLLOWER)
                 .filter(status -> lastIndex - status.appliedIndex() <= MOST_UNAPPLIED)
                 .isPresent();
         long now = clock.nanoTime();
-        boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong())
-                && isAtEase();
+        boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong()) && isAtEase();
         boolean urgent = in.readBoolean();
         boolean accepts = keepsUp && (rested || urgent) && heirs.accepts(shard, Duration.ofNanos(in.readVarlong()));
         return new ByteWriter().writeBoolean(accepts).toByteArray();

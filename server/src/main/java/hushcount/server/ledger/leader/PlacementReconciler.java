@@ -1,6 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.Replica;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

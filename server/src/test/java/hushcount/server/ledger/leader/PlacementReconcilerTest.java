@@ -148,7 +148,8 @@ class PlacementReconcilerTest {
     }
 
     private LeaderFitness node(String id, int unapplied) {
-        return new LeaderFitness(clock, network.join(id), _ -> Optional.of(replica(unapplied)), new Heirs(clock, _ -> warmth));
+        return new LeaderFitness(
+                clock, network.join(id), _ -> Optional.of(replica(unapplied)), new Heirs(clock, _ -> warmth));
     }
 
     private Replica replica(int unapplied) {
