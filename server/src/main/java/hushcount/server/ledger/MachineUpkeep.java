@@ -1,7 +1,9 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.Heirs.Warmth;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
 import hushcount.server.view.ClusterView;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What a node's {@link LedgerMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class MachineUpkeep implements AutoCloseable {
@@ -22,6 +25,8 @@ final class MachineUpkeep implements AutoCloseable {
 
     /** A key in a folder that was being renamed or copied in is found the next time. */
     private static final Duration SWEEP_GAP = Duration.ofMinutes(1);
+
+    private static final double URGENT_PRESSURE = 0.5;
 
     private final Environment env;
     private final Genesis genesis;
@@ -73,14 +78,19 @@ final class MachineUpkeep implements AutoCloseable {
     }
 
     /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
-    void divideMemory(NodeMemory memory) {
+    void divideMemory(NodeMemory memory, Predicate<Copy> isHeir, boolean isAtEase) {
+        boolean hasTime = isAtEase
+                && copies.stream()
+                        .noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
+                                || ((copy.replica.isLeader() || isHeir.test(copy))
+                                        && copy.machine.warmth() == Warmth.WARMING));
         List<LedgerMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
         long budgetBytes = memory.roomBytes();
         for (Copy copy : copies) {
             LedgerMachine machine = copy.machine;
             machines.add(machine);
-            claims.add(new SlotMemory.Claim(copy.replica.isLeader(), machine.hasAllowance(), machine.neededBytes()));
+            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy), hasTime), machine.neededBytes()));
             budgetBytes += machine.slotBytes();
         }
         long[] allowances = SlotMemory.divide(budgetBytes, claims);
@@ -94,6 +104,20 @@ final class MachineUpkeep implements AutoCloseable {
     public void close() {
         upkeep.close();
         threads.close();
+    }
+
+    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean hasTime) {
+        if (copy.replica.isLeader()) {
+            return SlotMemory.Rank.LEADER;
+        }
+        boolean hasAllowance = copy.machine.hasAllowance();
+        if (isHeir) {
+            return hasAllowance ? SlotMemory.Rank.WARM_HEIR : SlotMemory.Rank.HEIR;
+        }
+        if (!hasTime && 2 * copy.machine.slotBytes() < copy.machine.neededBytes()) {
+            return SlotMemory.Rank.PUT_OFF;
+        }
+        return hasAllowance ? SlotMemory.Rank.WARM : SlotMemory.Rank.COLD;
     }
 
     /** Erases in Raft's logs and snapshots, also of replicas that have no leader or do not run. Each machine knows of it first. */
@@ -119,6 +143,9 @@ final class MachineUpkeep implements AutoCloseable {
 
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
     private Duration tendFiles() throws IOException {
+        // On a saturated core it otherwise gets too small a share, and the debt would make a takeover slow.
+        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
+        (isBehind ? Urgency.VERDICT : Urgency.BULK).adopt();
         boolean mayBeMore = false;
         IOException failure = null;
         for (Copy copy : copies) {
