@@ -2,6 +2,7 @@ package hushcount.bench;
 
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
+import hushcount.bench.accuracy.ListingBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             AuditBenchmark.class,
             DayBenchmark.class,
             EstimatesBenchmark.class,
+            ListingBenchmark.class,
             FaultsBenchmark.class,
             FleetBenchmark.class,
             GeneratorBenchmark.class,

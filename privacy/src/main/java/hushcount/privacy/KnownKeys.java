@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses a day's known keys: those whose names are public before it starts. Naming one betrays no listener, so it is
  * listed on its published count alone, at a threshold that only keeps poor rows out. The caller must give it nothing but
- * published rows of an earlier day and a catalogue that was not made from plays, and must test every key, played or not.
+ * published values of an earlier day and a catalogue that was not made from plays, and must test every key, played or not.
  *
  * <p>An <i>item</i> is a value of one field, such as a track. A <i>market</i> is the rest of a key, such as a region.
  */
@@ -30,15 +30,6 @@ public final class KnownKeys {
 
     /** The rows, and the two lists of a catalogue's items that {@link #choose} takes. */
     public static final long MOST_HEAP_BYTES = MOST_ROW_BYTES + 2 * (48L * MOST_IN_SET + 2L * MOST_CHARACTERS_IN_SET);
-
-    /** In standard deviations of the noise, for keys that may stay small. Any lower, and too many of their rows are wrong. */
-    private static final double HIGHEST_THRESHOLD = 10;
-
-    /** A key that was larger than so many noise scales soon outgrows the noise, so its threshold falls by 1 for each doubling. */
-    private static final double SMALL_SCALES = 30;
-
-    /** Noise alone passes this on one day in a million. */
-    private static final double LOWEST_THRESHOLD = 5.5;
 
     /** Noise alone passes this at one of a day's minutes for fewer than one key in 500 million. */
     private static final double CONFIRMING_THRESHOLD = 7;
@@ -56,7 +47,7 @@ public final class KnownKeys {
         void key(byte[] key, double deviations);
     }
 
-    private record Row(List<String> values, long count, double threshold) {
+    private record Row(List<String> values, long count, double scales) {
         int heapBytes() {
             return heapBytesOfRow(
                     values.size(), values.stream().mapToInt(String::length).sum());
@@ -73,6 +64,7 @@ public final class KnownKeys {
     private final List<PriorityQueue<Row>> rows;
 
     private final long[] rowBytes = new long[Parameters.MAX_KEYS];
+    private ListingLadder mainLadder = ListingLadder.USUAL;
 
     public KnownKeys(Parameters parameters, String itemField) {
         Require.that(canList(parameters), "these settings have no known keys");
@@ -113,7 +105,7 @@ public final class KnownKeys {
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             if (fieldsOf(keyIndex).equals(fields)) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                Row row = new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index)));
+                Row row = new Row(KeyCodec.decode(key), count, count / before.scale(index));
                 kept.add(row);
                 rowBytes[keyIndex] += row.heapBytes();
                 if (kept.size() > MOST_IN_SET) {
@@ -125,6 +117,15 @@ public final class KnownKeys {
             dropSmallest(IntStream.range(0, rows.size())
                     .reduce((one, other) -> rowBytes[other] > rowBytes[one] ? other : one)
                     .orElseThrow());
+        }
+    }
+
+    /** Takes the share of the day before's events that its published tallies show as refused. It foretells today's if the caps are the same. */
+    public void addRefusedShare(Calibration before, double refused) {
+        Caps earlier = before.parameters().caps();
+        if (earlier.fixed().equals(parameters.caps().fixed())
+                && before.parameters().keys().getFirst().fields().equals(fieldsOf(0))) {
+            mainLadder = ListingLadder.forRefusedShare(refused);
         }
     }
 
@@ -146,8 +147,9 @@ public final class KnownKeys {
     public void choose(List<String> releases, List<String> catalogue, Sink sink) {
         List<Ranked<String>> items = listedItems();
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
+            ListingLadder ladder = ladderOf(keyIndex);
             for (Row row : rows.get(keyIndex)) {
-                sink.key(KeyCodec.encode(keyIndex, row.values), row.threshold);
+                sink.key(KeyCodec.encode(keyIndex, row.values), ladder.thresholdAfter(row.scales));
             }
             if (fieldsOf(keyIndex).contains(itemField)) {
                 List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
@@ -156,7 +158,7 @@ public final class KnownKeys {
                 List<Ranked<List<String>>> first = largestThatFit(markets, newest);
                 double tests = Math.max(1.0, (double) TESTS * newest.size() * first.size());
                 inEach(keyIndex, newest, first, Normal.inverseTail(FALSE_RELEASES / tests), sink);
-                inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), HIGHEST_THRESHOLD, sink);
+                inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), ladder.thresholdWithoutPast(), sink);
             }
         }
     }
@@ -180,9 +182,9 @@ public final class KnownKeys {
         return keys.isEmpty() ? null : PreferredKeys.of(keys);
     }
 
-    private static double thresholdAfter(double scales) {
-        double doublings = Math.log(Math.max(1, scales / SMALL_SCALES)) / Math.log(2);
-        return Math.max(LOWEST_THRESHOLD, HIGHEST_THRESHOLD - doublings);
+    /** Only the main key's follows its refused share. */
+    public ListingLadder ladderOf(int keyIndex) {
+        return keyIndex == 0 ? mainLadder : ListingLadder.USUAL;
     }
 
     private static <T> List<T> largestThatFit(List<T> markets, List<String> items) {
@@ -205,7 +207,7 @@ public final class KnownKeys {
         for (long left = Math.min(MOST_IN_SET, CROSSINGS_PER_ROW * listed); left > 0 && !next.isEmpty(); left--) {
             Crossing largest = next.remove();
             Ranked<List<String>> market = markets.get(largest.market);
-            sink.key(encode(keyIndex, items.get(largest.item).value, market.value), HIGHEST_THRESHOLD);
+            sink.key(encode(keyIndex, items.get(largest.item).value, market.value), ladderOf(keyIndex).thresholdWithoutPast());
             int item = largest.item + 1;
             if (item < items.size()) {
                 next.add(new Crossing(item, largest.market, items.get(item).size * market.size));

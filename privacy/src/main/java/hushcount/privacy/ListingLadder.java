@@ -19,10 +19,10 @@ public record ListingLadder(double height) {
     private static final double HIGHEST_THRESHOLD = 10;
 
     /** Noise alone passes this on one day in a million. */
-    public static final double LOWEST_THRESHOLD = 5.5;
+    private static final double LOWEST_THRESHOLD = 5.5;
 
-    /** A key without a past then needs 8.2 standard deviations, which noise alone gives to none of a day's known keys. */
-    public static final ListingLadder LOWEST = new ListingLadder(7);
+    /** A key without a past then needs 8.2 standard deviations, which noise alone gives to any of them on under one day in ten million. */
+    private static final ListingLadder LOWEST = new ListingLadder(7);
 
     /** Where the caps spoil too many rows at any height, a higher ladder would only hide right ones. */
     private static final ListingLadder HIGHEST = new ListingLadder(11.5);
@@ -37,17 +37,17 @@ public record ListingLadder(double height) {
     private static final double RIGHT_SHARE = 0.75;
 
     /** The standard deviation of a large key's relative error, over the share of events that the caps refuse. */
-    private static final double SPREAD_PER_REFUSED = Double.parseDouble(System.getProperty("k","0.3"));
+    private static final double SPREAD_PER_REFUSED = 0.36;
 
     /** In noise scales: the usual standard deviation of a count at a test, and that of an estimate at any minute. */
-    private static final double NOISE_AT_TESTS = 2.7;
+    private static final double NOISE_AT_TESTS = 2.5;
 
-    private static final double NOISE_OF_ESTIMATES = Double.parseDouble(System.getProperty("n","2.9"));
+    private static final double NOISE_OF_ESTIMATES = 2.7;
 
     /** The forecast follows keys of up to 1,024 times the smallest that can be listed, in so many steps of size and of time. */
     private static final int DOUBLINGS = 10;
 
-    private static final int STEPS = 40;
+    private static final int STEPS = 20;
 
     /** For a day whose caps are expected to refuse this share of the events. */
     public static ListingLadder forRefusedShare(double refused) {
@@ -70,7 +70,7 @@ public record ListingLadder(double height) {
      * The chance that a listed row is within 10% of its raw count. Sizes are taken to follow Zipf's law, so there are half as many
      * keys of twice the size, and each key grows evenly through the day.
      */
-    public double rightShare(double refused) {
+    double rightShare(double refused) {
         double smallest = NOISE_AT_TESTS * smallestListed();
         double rows = 0;
         double right = 0;

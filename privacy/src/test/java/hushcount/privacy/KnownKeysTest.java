@@ -79,6 +79,23 @@ class KnownKeysTest {
     }
 
     @Test
+    void theLessTheSameCapsRefusedTheSoonerTheCataloguesKeysAreListed() {
+        assertThat(thresholdOfCatalogue(USUAL, 0.02)).isCloseTo(8.17, within(0.01));
+        assertThat(thresholdOfCatalogue(USUAL, 0.13)).isStrictlyBetween(8.2, 10.0);
+        assertThat(thresholdOfCatalogue(USUAL, 0.5)).isEqualTo(10);
+        assertThat(thresholdOfCatalogue(Calibration.of(Parameters.DEFAULT.withCaps(new Caps(900, 4, 0))), 0.02))
+                .as("after a day of other caps")
+                .isEqualTo(10);
+    }
+
+    private static double thresholdOfCatalogue(Calibration before, double refused) {
+        KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
+        known.addListed(before, key(0, "hit", "US"), 50_000);
+        known.addRefusedShare(before, refused);
+        return choose(known, List.of(), List.of("old")).get("0[old, US]");
+    }
+
+    @Test
     void releasesThatNobodyPlaysAreListedOnOneDayInTenHoweverManyThereAre() {
         for (int releases : new int[] {1, 1000, 200_000}) {
             KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");

@@ -14,25 +14,29 @@ import hushcount.privacy.Parameters;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * What a cluster's first day hands to its second.
+ * What a day hands to the next.
  *
  * @param listed the published counts of the keys that were listed when the next plan was made
  */
-record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
+record DayBefore(Trial trial, Map<Long, Long> listed, OptionalDouble refused, Parameters next) {
     static DayBefore simulate(Model model, Parameters parameters, long seed) {
         GeneratedPopulation population = new GeneratedPopulation(model);
         Trial trial = new Trial(parameters, population, seed);
-        Simulation simulation = new Simulation(population, 1, List.of(trial));
+        return of(new Simulation(population, 1, List.of(trial)), trial, Map.of());
+    }
+
+    static DayBefore of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
         Map<Long, Long> listed = new ConcurrentSkipListMap<>();
-        simulation.forEachKey(() -> new Releases(simulation, trial), (Releases releases, KeyDay key) -> {
+        simulation.forEachKey(() -> new Releases(simulation, trial).knowing(knownKeys), (Releases releases, KeyDay key) -> {
             if (releases.mayList(key) && releases.publish(key) <= Activity.MINUTE) {
                 listed.put(key.key(), releases.counts()[Activity.MINUTE]);
             }
         });
-        return new DayBefore(trial, listed, trial.dayAfter(1));
+        return new DayBefore(trial, listed, new Releases(simulation, trial).mostRefusedShare(Activity.MINUTE), trial.dayAfter(1));
     }
 
     /** The next day's known keys with their thresholds, if a catalogue says that these tracks come out. */
@@ -49,6 +53,11 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
         return thresholds;
     }
 
+    /** The next day's threshold for a catalogue's keys. */
+    double thresholdOfCatalogue() {
+        return readFor(next).ladderOf(0).thresholdWithoutPast();
+    }
+
     /** The next day if it has these parameters, which prefer known keys. */
     Calibration preferring(Parameters day, List<Integer> releases) {
         return Calibration.of(day)
@@ -59,6 +68,7 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
     private KnownKeys readFor(Parameters day) {
         KnownKeys known = new KnownKeys(day, "track");
         listed.forEach((key, count) -> known.addListed(trial.plan().calibration(), trial.nameOf(key), count));
+        refused.ifPresent(share -> known.addRefusedShare(trial.plan().calibration(), share));
         return known;
     }
 }

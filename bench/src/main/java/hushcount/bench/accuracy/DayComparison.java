@@ -157,8 +157,12 @@ final class DayComparison {
                 .of(simulation);
     }
 
-    /** For each hit, largest first: from its first play in the largest region to its listing there, or -1 for never. */
     private List<Integer> minutesToListHits(Trial trial, Map<Long, Double> knownKeys) {
+        return minutesToListHits(model, simulation, trial, knownKeys);
+    }
+
+    /** For each hit, largest first: from its first play in the largest region to its listing there, or -1 for never. */
+    static List<Integer> minutesToListHits(Model model, Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
         List<Long> keys = model.hits().stream()
                 .map(hit -> GeneratedPopulation.key(hit.track(), 0))
                 .toList();

@@ -5,6 +5,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.query.KeyCounts;
@@ -23,6 +24,7 @@ final class KnownKeyGame {
 
     private static final Calibration CALIBRATION = Calibration.of(CLAIM);
     private static final float DEVIATIONS = 2;
+    private static final float WITHOUT_PAST = (float) ListingLadder.USUAL.thresholdWithoutPast();
     private static final int CRASH_MINUTE = 700;
     private static final long SPREAD = 0x9e3779b97f4a7c15L;
     /** Above every one of the tests of {@link Bounds}. */
@@ -38,7 +40,9 @@ final class KnownKeyGame {
         /** As if the counter went through its own table, or the catalogue were made from plays. */
         PLAYED,
         /** As if the floor held for known keys. */
-        AT_THE_FLOOR
+        AT_THE_FLOOR,
+        /** All of them, but as if a key's place on the ladder came from its exact plays, and not from a published count. */
+        RANKED_BY_PLAYS
     }
 
     /** @param unexplained listings, or their absence, that do not follow from the key's published counts */
@@ -53,11 +57,11 @@ final class KnownKeyGame {
     static Outcome play(Tested tested, int trials, long seed) {
         List<KnownKey> known = IntStream.range(0, trials)
                 .filter(trial -> switch (tested) {
-                    case ALL -> true;
+                    case ALL, RANKED_BY_PLAYS -> true;
                     case PLAYED -> plays(trial) > 0;
                     case AT_THE_FLOOR -> plays(trial) >= CALIBRATION.floor(0);
                 })
-                .mapToObj(trial -> new KnownKey(keyOf(trial), DEVIATIONS))
+                .mapToObj(trial -> new KnownKey(keyOf(trial), tested == Tested.RANKED_BY_PLAYS && plays(trial) == 0 ? WITHOUT_PAST : DEVIATIONS))
                 .toList();
         List<KeyCounts> read = run(known, trials, seed);
         long unexplained =

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -136,6 +137,11 @@ public final class Releases {
 
     public double stddev(int minute) {
         return calibration.stddev(0, minute);
+    }
+
+    /** As {@link Estimator#mostRefusedShare}, over everyone. */
+    public OptionalDouble mostRefusedShare(int minute) {
+        return estimatorOf(groups).mostRefusedShare(minute);
     }
 
     /** By minute, the counts of the key last published. */

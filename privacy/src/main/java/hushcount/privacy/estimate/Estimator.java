@@ -1,5 +1,7 @@
 package hushcount.privacy.estimate;
 
+import java.util.OptionalDouble;
+
 /**
  * Estimates the raw, uncapped events of one group's keys in one day. It reads published values only, so it costs no
  * privacy. One per thread. Minutes are minutes of the day.
@@ -17,6 +19,11 @@ public interface Estimator {
 
     /** A key's events after one minute and up to another, from its published values at both and the waypoints of the later. */
     Estimate change(int since, int minute, long before, Waypoints between, long now);
+
+    /** The share of the day's events so far that the caps refused, bots' loops aside. It errs high, and is empty if it cannot be told. */
+    default OptionalDouble mostRefusedShare(int minute) {
+        return OptionalDouble.empty();
+    }
 
     /** From the estimator over everyone, that of the group with these tallies. */
     Estimator ofGroup(Published groups);

@@ -23,7 +23,8 @@ final class PossiblyKnownKeys {
     /** In standard deviations, for a key that was listed itself. */
     private static final double LOWEST_THRESHOLD = 5.5;
 
-    private static final double THRESHOLD_OF_OTHERS = 10;
+    /** On a day whose caps refuse little. It is up to 10 on others. */
+    private static final double THRESHOLD_OF_OTHERS = 8.16;
 
     /** For the rounding of a count and of its standard deviation. */
     private static final double ROUNDING = 1;

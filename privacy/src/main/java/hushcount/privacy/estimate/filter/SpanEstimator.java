@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * interval. A change is not filtered, since a filter would damp the very movement that is asked for.
  */
 final class SpanEstimator implements Estimator {
+    /** The tallies tell the refused share if they leave open at most this many times the estimated events. */
+    private static final double WELL_MEASURED = 1.05;
+
     private final Calibration calibration;
     private final int keyIndex;
     private final double keyVariance;
@@ -104,6 +108,13 @@ final class SpanEstimator implements Estimator {
     public Estimate change(int since, int minute, long before, Waypoints between, long now) {
         return periods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> new Period(since, minute))
                 .estimate(before, between, now);
+    }
+
+    @Override
+    public OptionalDouble mostRefusedShare(int minute) {
+        double ratio = (1 - repeats.shareOfBots(minute)) * tallies.through(minute).highestRatio(1);
+        boolean measured = 1 + ratio <= WELL_MEASURED * (1 + traffic.whole(minute).ratio());
+        return measured ? OptionalDouble.of(ratio / (1 + ratio)) : OptionalDouble.empty();
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Fixtures;
@@ -79,6 +80,19 @@ class SpanEstimatorTest {
         assertThat(ofAll.change(299, MINUTE, across.applyAsLong(299), waypoints(MINUTE, across), 64_000)
                         .value())
                 .isCloseTo(20 * 1250 + 32 * 2000, withinPercentage(1));
+    }
+
+    /** A plan's draft looks up no other minute. */
+    @Test
+    void theDaysRefusedShareComesFromOneAnchorAndOnlyIfItIsWellMeasured() {
+        Estimator.Published tallies = tallies(at -> 1e6 * at, at -> 0.25e6 * at);
+        Estimator.Published atOneMinute = (tier, minute) -> {
+            assertThat(minute).isEqualTo(Activity.MINUTE);
+            return tallies.tally(tier, minute);
+        };
+        assertThat(Estimators.ofEveryone(CALIBRATION, 0, 0, atOneMinute, atOneMinute).mostRefusedShare(Activity.MINUTE))
+                .hasValueCloseTo(0.2, within(0.001));
+        assertThat(everyone(CALIBRATION, tallies(at -> 100.0 * at, _ -> 0)).mostRefusedShare(Activity.MINUTE)).isEmpty();
     }
 
     @Test

@@ -1,6 +1,13 @@
 package hushcount.server.control.plan;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.filter.Estimators;
+import hushcount.server.counter.query.KeyCounts;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
@@ -112,6 +119,7 @@ public final class KnownKeysDrafter {
             if (before instanceof View.Published published) {
                 IntStream.range(0, published.day().plan().calibration().floors().size())
                         .forEach(keyIndex -> readListed(published, keyIndex, known));
+                readRefusedShare(published, known);
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
@@ -136,6 +144,29 @@ public final class KnownKeysDrafter {
                         .join();
                 page.rows().forEach(row -> known.addListed(before.day().plan().calibration(), row.key(), row.count()));
             } while (!page.last());
+        }
+
+        private void readRefusedShare(View.Published before, KnownKeys known) {
+            Calibration calibration = before.day().plan().calibration();
+            Parameters earlier = calibration.parameters();
+            if (!earlier.estimation().enabled()) {
+                return;
+            }
+            Estimators.ofEveryone(
+                            calibration,
+                            0,
+                            0,
+                            lookUp(before, Tallies.keys(earlier, 0, List.of())),
+                            lookUp(before, HeavyListening.keys(earlier)))
+                    .mostRefusedShare(Activity.MINUTE)
+                    .ifPresent(refused -> known.addRefusedShare(calibration, refused));
+        }
+
+        /** Only at the one minute that a draft reads. */
+        private Estimator.Published lookUp(View.Published before, List<byte[]> keys) {
+            int[] minute = {PlanPatience.releaseOf(day - 1)};
+            List<KeyCounts> counts = keys.isEmpty() ? List.of() : counters.lookUp(view.topology(), before, keys, minute).join();
+            return (position, _) -> counts.get(position).count(0);
         }
 
         private Choice save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
