@@ -124,6 +124,7 @@ public final class KnownKeys {
     public void addRefusedShare(Calibration before, double refused) {
         Caps earlier = before.parameters().caps();
         if (earlier.fixed().equals(parameters.caps().fixed())
+                && !earlier.prefersKnownKeys()
                 && before.parameters().keys().getFirst().fields().equals(fieldsOf(0))) {
             mainLadder = ListingLadder.forRefusedShare(refused);
         }

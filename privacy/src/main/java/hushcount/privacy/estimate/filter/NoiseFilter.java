@@ -26,10 +26,7 @@ final class NoiseFilter {
     /** And how far such a key may lean to some hours unseen, which matters the more, the more their ratios differ. */
     private static final double LEAN = 0.15;
 
-    /** How far a key's share of its group in the latest spans is expected to be from that of the day. */
-    private static final double PACE_SPREAD = 0.2;
-
-    /** The same for a piece's share against that of the latest spans, where the key's earlier spans show no misfit. */
+    /** How far a key's share of a piece is expected to be from that of the latest spans, where its earlier spans show no misfit. */
     private static final double NEXT_SPREAD = 0.05;
 
     /** How many standard deviations a misfit must be above what noise gives. */
@@ -41,7 +38,7 @@ final class NoiseFilter {
     private static final int LATEST_SPANS = 2;
 
     /** Under this many standard deviations a key is too small to show a misfit. It stays direct, so that sums of such keys are right. */
-    private static final double LEAST_FITTED = 7;
+    private static final double LEAST_FITTED = 4.5;
 
     /** A key's counted events in one piece, and the refused ones that are added to them. */
     private record Recent(Belief counted, double added) {}
@@ -186,7 +183,7 @@ final class NoiseFilter {
             ofKey += events[i];
         }
         Belief latest = new Belief(
-                        share * ofGroup, square(PACE_SPREAD * share * ofGroup) + square(LATEST_SPANS) * misfit)
+                        share * ofGroup, square(LATEST_SPANS) * misfit)
                 .given(new Belief(ofKey, latestNoises[spans - piece]), SURPRISE);
         double pace = counted[piece] / ofGroup;
         double mean = pace * latest.mean();
