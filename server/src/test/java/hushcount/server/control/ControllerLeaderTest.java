@@ -43,6 +43,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -336,7 +337,8 @@ class ControllerLeaderTest implements Peers {
                                 () -> replica.machine.state().progress()),
                         null,
                         null,
-                        null),
+                        null,
+                        _ -> Optional.empty()),
                 roster);
     }
 
