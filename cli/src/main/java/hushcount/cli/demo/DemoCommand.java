@@ -49,7 +49,8 @@ public final class DemoCommand implements Callable<Integer> {
             share = 0.15
             [caps]
             points = 60
-            per_key = 4
+            # Fixed caps count no listeners, so under a lower cap the largest tracks would look full, and have no estimate.
+            per_key = 12
             repeats = "spaced"
             # So few listeners need more of the budget, and no regions, for a steady estimate.
             [estimate]
