@@ -465,3 +465,8 @@ A replica that is restarted with its load put off also has no state, logs entrie
 |---|---|---|
 | `OfflineIT.aStrayEventLeavesNoTraceOfItsDay` | Every day has known keys, where the first had none. | `replay` now stores the catalogue before the first day's plan is frozen. |
 | `ScopeTest`, the names of a scope | The message also lists `album_id` and `artist_id`. | They are new columns. |
+
+## With [the ladder of thresholds](listing-by-posterior.md)
+
+The fault checker's `PossiblyKnownKeys` now lets a known key that was not listed the day before be listed from 8.16 standard deviations on, where it demanded 10. That is the product's new lowest threshold for such a key.
+It does not work out the day's own height, which `ListingLadderIT` checks.
