@@ -8,6 +8,7 @@ import hushcount.server.admin.Space;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -21,9 +22,11 @@ import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
+import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -37,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +53,16 @@ public final class LedgerService implements AutoCloseable {
     private record SnapshotOf(int shard) {}
 
     private final Environment env;
+    private final String self;
     private final ClusterView cluster;
     private final Lease lease;
     private final Horizon horizon;
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
+    private final Backlogs backlogs = new Backlogs(copies.values());
+    private final Heirs heirs;
+    private final LeaderFitness fitness;
     private final Worker upkeep;
     private final DiskGuard disk;
     private final Upgrade upgrade;
@@ -86,6 +94,7 @@ public final class LedgerService implements AutoCloseable {
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
 
         this.env = env;
+        self = peers.self();
         this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
@@ -93,16 +102,21 @@ public final class LedgerService implements AutoCloseable {
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
-        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, this::shardsBehind);
+        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, backlogs::pressures);
+        heirs = new Heirs(
+                env,
+                shard -> Optional.ofNullable(copies.get(shard))
+                        .map(copy -> copy.machine.warmth())
+                        .orElse(Heirs.Warmth.SMALL));
         // A node that would refuse all events is not fit to lead.
-        LeaderFitness fitness = new LeaderFitness(
+        fitness = new LeaderFitness(
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
-                        .filter(copy -> !copy.machine.isWarmingUp())
-                        .map(copy -> copy.replica));
+                        .map(copy -> copy.replica),
+                heirs);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
@@ -175,6 +189,16 @@ public final class LedgerService implements AutoCloseable {
         capacity.shareMemory(counterBytes, countersHaveRoom);
     }
 
+    /** Events are slowed once the counters of most of a shard's nodes have been behind for long. */
+    public void watchCounters(Supplier<Duration> behindFor) {
+        backlogs.watchCounters(behindFor);
+    }
+
+    /** See {@link NodeReport#backlogs}. */
+    public List<String> backlogs() {
+        return backlogs.describe();
+    }
+
     /** Until this is called, the events of a day with a frozen catalogue wait. */
     public void readCataloguesFrom(LocalFiles files) {
         sharedFiles = files;
@@ -225,16 +249,30 @@ public final class LedgerService implements AutoCloseable {
         return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
-    private boolean hasRoom(Copy copy) {
+    /** The throttle is asked last, since it charges for what it admits. */
+    private boolean hasRoom(Copy copy, EventBatch batch) {
+        LedgerShard shard = copy.shard;
+        CopyBacklog own = copy.backlog();
         return capacity.hasDisk()
                 && capacity.hasMemory()
-                && !copy.isBehind()
-                && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
+                && !own.endangersHeap()
+                && room.onOtherNodes(shard.id(), shard.placement())
+                && copy.throttle.admits(
+                        batch.size(),
+                        Math.max(
+                                own.pressure(),
+                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.countersPressure())));
+    }
+
+    /** A preferred leader counts from its start, so that no other follower takes its memory first. */
+    private boolean isHeir(Copy copy) {
+        return heirs.isOffered(copy.shard.id())
+                || copy.shard.placement().target().getFirst().equals(self);
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        machines.divideMemory(capacity.memory());
+        machines.divideMemory(capacity.memory(), this::isHeir, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -257,13 +295,6 @@ public final class LedgerService implements AutoCloseable {
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
-    }
-
-    private List<Integer> shardsBehind() {
-        return copies.values().stream()
-                .filter(Copy::isBehind)
-                .map(copy -> copy.shard.id())
-                .toList();
     }
 
     private LongSummaryStatistics copyBytes() {
