@@ -210,7 +210,9 @@ public final class KnownKeys {
         for (long left = Math.min(MOST_IN_SET, CROSSINGS_PER_ROW * listed); left > 0 && !next.isEmpty(); left--) {
             Crossing largest = next.remove();
             Ranked<List<String>> market = markets.get(largest.market);
-            sink.key(encode(keyIndex, items.get(largest.item).value, market.value), ladderOf(keyIndex).thresholdWithoutPast());
+            sink.key(
+                    encode(keyIndex, items.get(largest.item).value, market.value),
+                    ladderOf(keyIndex).thresholdWithoutPast());
             int item = largest.item + 1;
             if (item < items.size()) {
                 next.add(new Crossing(item, largest.market, items.get(item).size * market.size));

@@ -31,12 +31,14 @@ record DayBefore(Trial trial, Map<Long, Long> listed, OptionalDouble refused, Pa
 
     static DayBefore of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
         Map<Long, Long> listed = new ConcurrentSkipListMap<>();
-        simulation.forEachKey(() -> new Releases(simulation, trial).knowing(knownKeys), (Releases releases, KeyDay key) -> {
-            if (releases.mayList(key) && releases.publish(key) <= Activity.MINUTE) {
-                listed.put(key.key(), releases.counts()[Activity.MINUTE]);
-            }
-        });
-        return new DayBefore(trial, listed, new Releases(simulation, trial).mostRefusedShare(Activity.MINUTE), trial.dayAfter(1));
+        simulation.forEachKey(
+                () -> new Releases(simulation, trial).knowing(knownKeys), (Releases releases, KeyDay key) -> {
+                    if (releases.mayList(key) && releases.publish(key) <= Activity.MINUTE) {
+                        listed.put(key.key(), releases.counts()[Activity.MINUTE]);
+                    }
+                });
+        return new DayBefore(
+                trial, listed, new Releases(simulation, trial).mostRefusedShare(Activity.MINUTE), trial.dayAfter(1));
     }
 
     /** The next day's known keys with their thresholds, if a catalogue says that these tracks come out. */

@@ -162,7 +162,8 @@ final class DayComparison {
     }
 
     /** For each hit, largest first: from its first play in the largest region to its listing there, or -1 for never. */
-    static List<Integer> minutesToListHits(Model model, Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
+    static List<Integer> minutesToListHits(
+            Model model, Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
         List<Long> keys = model.hits().stream()
                 .map(hit -> GeneratedPopulation.key(hit.track(), 0))
                 .toList();

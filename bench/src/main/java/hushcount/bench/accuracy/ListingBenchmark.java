@@ -31,7 +31,9 @@ public final class ListingBenchmark implements Runnable {
     @Option(names = "--days", description = "Days in a row.")
     private int days = 3;
 
-    @Option(names = "--seed", description = "Decides the days and the noise. The ladder was fitted on seed 1 of albums.")
+    @Option(
+            names = "--seed",
+            description = "Decides the days and the noise. The ladder was fitted on seed 1 of albums.")
     private long seed = 2;
 
     @Option(names = "--epsilon", description = "A larger one stands for a larger audience than can be simulated.")
@@ -39,7 +41,8 @@ public final class ListingBenchmark implements Runnable {
 
     @Override
     public void run() {
-        Shape shape = Objects.requireNonNull(Shape.NAMED.get(shapeName), () -> "the shapes are " + Shape.NAMED.keySet());
+        Shape shape =
+                Objects.requireNonNull(Shape.NAMED.get(shapeName), () -> "the shapes are " + Shape.NAMED.keySet());
         Model model = new Model(shape.withListeners(listeners), seed);
         Figures figures = new Figures();
         DayBefore before = null;
@@ -73,7 +76,8 @@ public final class ListingBenchmark implements Runnable {
     private record Day(Model model, Simulation simulation, Trial trial) {
         Figures describe(Map<Long, Double> known, Figures figures) {
             EstimateScore intervals = simulation
-                    .forEachKey(() -> new EstimateScore(new Releases(simulation, trial).knowing(known)), EstimateScore::add)
+                    .forEachKey(
+                            () -> new EstimateScore(new Releases(simulation, trial).knowing(known)), EstimateScore::add)
                     .stream()
                     .reduce(EstimateScore::merge)
                     .orElseThrow();

@@ -61,7 +61,9 @@ final class KnownKeyGame {
                     case PLAYED -> plays(trial) > 0;
                     case AT_THE_FLOOR -> plays(trial) >= CALIBRATION.floor(0);
                 })
-                .mapToObj(trial -> new KnownKey(keyOf(trial), tested == Tested.RANKED_BY_PLAYS && plays(trial) == 0 ? WITHOUT_PAST : DEVIATIONS))
+                .mapToObj(trial -> new KnownKey(
+                        keyOf(trial),
+                        tested == Tested.RANKED_BY_PLAYS && plays(trial) == 0 ? WITHOUT_PAST : DEVIATIONS))
                 .toList();
         List<KeyCounts> read = run(known, trials, seed);
         long unexplained =

@@ -2,6 +2,8 @@ package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.FixedSecrets;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,8 +13,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import hushcount.fixtures.FixedSecrets;
-import hushcount.fixtures.Lengthy;
 
 /** Replays two days. On the second, the first day's tracks are played in a region where none of them was listed. */
 @Lengthy
@@ -41,12 +41,15 @@ class ListingLadderIT {
                 """);
 
         Cli.in(work)
-                .run((Object[]) "replay events.csv --out out --config s.toml --every 32m --from 2026-03-05 --to 2026-03-06 --format ndjson".split(" "))
+                .run((Object[])
+                        "replay events.csv --out out --config s.toml --every 32m --from 2026-03-05 --to 2026-03-06 --format ndjson"
+                                .split(" "))
                 .ok();
 
         List<Double> deviations = Files.readAllLines(work.resolve("out/2026-03-06T0031Z.ndjson")).stream()
                 .map(Json.MAPPER::readTree)
-                .map(row -> row.required("count").asDouble() / row.required("stddev").asDouble())
+                .map(row -> row.required("count").asDouble()
+                        / row.required("stddev").asDouble())
                 .sorted()
                 .toList();
         assertThat(deviations.getFirst()).isBetween(fewestDeviations, mostDeviations);

@@ -182,8 +182,7 @@ final class NoiseFilter {
             ofGroup += counted[i];
             ofKey += events[i];
         }
-        Belief latest = new Belief(
-                        share * ofGroup, square(LATEST_SPANS) * misfit)
+        Belief latest = new Belief(share * ofGroup, square(LATEST_SPANS) * misfit)
                 .given(new Belief(ofKey, latestNoises[spans - piece]), SURPRISE);
         double pace = counted[piece] / ofGroup;
         double mean = pace * latest.mean();

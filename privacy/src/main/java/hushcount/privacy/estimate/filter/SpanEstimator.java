@@ -112,8 +112,10 @@ final class SpanEstimator implements Estimator {
 
     @Override
     public OptionalDouble mostRefusedShare(int minute) {
-        double ratio = (1 - repeats.shareOfBots(minute)) * tallies.through(minute).highestRatio(1);
-        boolean measured = 1 + ratio <= WELL_MEASURED * (1 + traffic.whole(minute).ratio());
+        double ratio =
+                (1 - repeats.shareOfBots(minute)) * tallies.through(minute).highestRatio(1);
+        boolean measured =
+                1 + ratio <= WELL_MEASURED * (1 + traffic.whole(minute).ratio());
         return measured ? OptionalDouble.of(ratio / (1 + ratio)) : OptionalDouble.empty();
     }
 

@@ -90,9 +90,11 @@ class SpanEstimatorTest {
             assertThat(minute).isEqualTo(Activity.MINUTE);
             return tallies.tally(tier, minute);
         };
-        assertThat(Estimators.ofEveryone(CALIBRATION, 0, 0, atOneMinute, atOneMinute).mostRefusedShare(Activity.MINUTE))
+        assertThat(Estimators.ofEveryone(CALIBRATION, 0, 0, atOneMinute, atOneMinute)
+                        .mostRefusedShare(Activity.MINUTE))
                 .hasValueCloseTo(0.2, within(0.001));
-        assertThat(everyone(CALIBRATION, tallies(at -> 100.0 * at, _ -> 0)).mostRefusedShare(Activity.MINUTE)).isEmpty();
+        assertThat(everyone(CALIBRATION, tallies(at -> 100.0 * at, _ -> 0)).mostRefusedShare(Activity.MINUTE))
+                .isEmpty();
     }
 
     @Test

@@ -3,14 +3,13 @@ package hushcount.server.control.plan;
 import hushcount.env.Environment;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.filter.Estimators;
-import hushcount.server.counter.query.KeyCounts;
-import hushcount.privacy.KnownKeys;
-import hushcount.privacy.Parameters;
-import hushcount.privacy.Publishing;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.SharedFiles;
@@ -18,6 +17,7 @@ import hushcount.server.control.plan.KnownKeysPlanner.Choice;
 import hushcount.server.control.quorum.Quorum;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.view.HeapLender;
@@ -164,7 +164,9 @@ public final class KnownKeysDrafter {
         /** Only at the one minute that a draft reads. */
         private Estimator.Published lookUp(View.Published before, List<byte[]> keys) {
             int[] minute = {PlanPatience.releaseOf(day - 1)};
-            List<KeyCounts> counts = keys.isEmpty() ? List.of() : counters.lookUp(view.topology(), before, keys, minute).join();
+            List<KeyCounts> counts = keys.isEmpty()
+                    ? List.of()
+                    : counters.lookUp(view.topology(), before, keys, minute).join();
             return (position, _) -> counts.get(position).count(0);
         }
 
