@@ -5,11 +5,15 @@ import hushcount.env.Urgency;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The threads that a node's shards share for judging, and for the reads that judging waits for. */
 final class JudgingThreads implements AutoCloseable {
     /** A look-up is a few small reads that mostly wait, so more run at once than there are processors. */
     private static final int LOOK_UP_THREADS = 8;
+
+    /** The entries that wait for any shard's judge, all of which are in the heap. */
+    final AtomicLong queuedBytes = new AtomicLong();
 
     private final ExecutorService judges;
     private final ExecutorService lookUps;

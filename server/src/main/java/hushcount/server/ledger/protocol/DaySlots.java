@@ -122,10 +122,6 @@ final class DaySlots {
         List.copyOf(all()).forEach(this::remove);
     }
 
-    boolean hasOpening() {
-        return all().stream().anyMatch(one -> one.opening);
-    }
-
     /** Whether every listener in the range has an open slot. */
     boolean covers(HashRange range) {
         long next = range.first();
