@@ -1,7 +1,5 @@
 package hushcount.bench.ledger;
 
-import hushcount.server.ledger.files.Reading;
-import hushcount.server.ledger.files.SlotInfo;
 import hushcount.bench.Figures;
 import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
@@ -9,7 +7,9 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
+import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.JudgedEntry;

@@ -2,9 +2,9 @@ package hushcount.server.ledger.protocol;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.SampleAudit;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Timetable;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
