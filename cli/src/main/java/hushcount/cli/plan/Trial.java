@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import static hushcount.privacy.Tree.MINUTES;
 
+import hushcount.privacy.Repeats;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
@@ -29,6 +30,9 @@ public final class Trial implements Bounding {
     private final ThreadLocal<Admission> admissions;
 
     private final Population population;
+
+ /** Of the main key and the followed one, the indexes of those with exact charges. */
+ private final int[] exactKeys;
     /** By group, then {@link #series}, then minute. */
     private final AtomicLongArray tallies;
 
@@ -46,6 +50,7 @@ public final class Trial implements Bounding {
                 0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
         admissions = ThreadLocal.withInitial(() -> new Admission(plan.calibration()));
         this.population = population;
+ exactKeys = IntStream.of(0, population.keyIndex()).distinct().filter(key -> calibration.parameters().capsOf(key).repeats() == Repeats.EXACT).toArray();
         tallies = new AtomicLongArray(2 * tiers() * population.groups() * MINUTES);
     }
 
@@ -87,6 +92,8 @@ public final class Trial implements Bounding {
         long listenerHash = diary.listenerHash();
         Recorder recorder = new Recorder();
         int[] mainStates = followed == 0 ? keyStates : new int[diary.size()];
+        CountedPlays[] exact = new CountedPlays[exactKeys.length];
+        Arrays.setAll(exact, place -> new CountedPlays(diary, exactKeys[place]));
         for (int event = 0; event < diary.size(); event++) {
             int minute = diary.minute(event);
             long fingerprint = diary.fingerprint(event);
@@ -94,6 +101,9 @@ public final class Trial implements Bounding {
             Arrays.fill(admission.keyStates, 0);
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
+ for (CountedPlays plays : exact) {
+ plays.showTo(admission, event);
+}
             admission.preferred = prefers(diary.key(event));
             recorder.minute = minute;
             recorder.key = diary.key(event);
@@ -104,6 +114,9 @@ public final class Trial implements Bounding {
                 admission.sampleRefusal(minute, fingerprint, recorder);
             }
             counted[event] = (countedKeys >>> followed & 1) != 0;
+ for (CountedPlays plays : exact) {
+ plays.note(event, countedKeys);
+}
             mainStates[diary.firstOnMainKey(event)] = admission.keyStates[0];
             keyStates[diary.firstOnKey(event)] = admission.keyStates[followed];
         }
