@@ -121,6 +121,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 new NodeMemory(1, 1, 0),
                 Space.NONE,
                 List.of(),
+                List.of(),
                 NodeReport.ControllerCopy.WORKING,
                 List.of(),
                 List.of(copy),
