@@ -236,8 +236,13 @@ public final class Catalogue {
                 itemsReleasedAt(Minutes.firstOf(day), Minutes.lastOf(day)));
     }
 
+    /** The items of a day's watch list, some of which came out late on the day before. */
+    public Stream<String> itemsWatchedOn(int day) {
+        return itemsReleasedAt(Minutes.firstOf(day) - WatchList.MINUTES + 1, Minutes.lastOf(day));
+    }
+
     /** The items whose time of release is one of these minutes. */
-    public Stream<String> itemsReleasedAt(int firstMinute, int lastMinute) {
+    private Stream<String> itemsReleasedAt(int firstMinute, int lastMinute) {
         return IntStream.rangeClosed(firstMinute, lastMinute)
                 .boxed()
                 .flatMap(minute -> itemsWith(Map.of(RELEASED, WatchList.timeOf(minute))));

@@ -16,15 +16,35 @@ public final class Credits {
 
     private static final int MOST_CACHED_BYTES = 256;
 
+ /** Marking more would hold up the day's first events for long. */
+ private static final int MOST_MARKED_ITEMS = 20_000;
+
     private final Catalogue catalogue;
     private final List<KeySpec> keys;
 
     /** By a hash of the item. Threads may overwrite each other's entries, which never change. */
     private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(1 << CACHE_BITS);
 
-    public Credits(Catalogue catalogue, List<KeySpec> keys) {
+    /** An item whose place in the cache is not among these has no key. It never changes. */
+ private final BitSet placesWithKeys;
+
+ public Credits(Catalogue catalogue, int day, List<KeySpec> keys) {
         this.catalogue = catalogue;
         this.keys = keys;
+        placesWithKeys = findPlacesWithKeys(day);
+    }
+
+    /** On most days only the watch list needs the catalogue, and so few items have a key that the others need not be read. */
+    private BitSet findPlacesWithKeys(int day) {
+        boolean onlyWatches = keys.stream().allMatch(key -> key.rule().fromCatalogue().isEmpty() || key.rule().publishing() == Publishing.WATCHED);
+        List<String> watched = onlyWatches ? catalogue.itemsWatchedOn(day).limit(MOST_MARKED_ITEMS).toList() : List.of();
+        BitSet places = new BitSet();
+        places.set(0, 1 << CACHE_BITS, !onlyWatches || watched.size() == MOST_MARKED_ITEMS);
+        for (String item : watched) {
+            byte[] field = KeyCodec.encode(0, List.of(item));
+            places.set(placeOf(field, 1, field.length));
+        }
+        return places;
     }
 
     /** The events' field that holds the item. */
@@ -39,14 +59,17 @@ public final class Credits {
 
     /** The credits of some item with that place. Fetching a block's guesses in one loop lets their cache misses overlap. */
     public byte[] guess(int place) {
-        byte[] cached = cache.getAcquire(place);
+        if (!placesWithKeys.get(place)) {
+ return ItemCredits.NO_KEYS;
+}
+ byte[] cached = cache.getAcquire(place);
         // Reading the length is what fetches the array.
         return cached != null && cached.length > 0 ? cached : ItemCredits.UNKNOWN;
     }
 
     /** That item's {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}. */
     public byte[] of(byte[] bytes, int from, int to, byte[] guess) {
-        if (guess != null && ItemCredits.areOf(guess, bytes, from, to)) {
+        if (ItemCredits.areOf(guess, bytes, from, to)) {
             return guess;
         }
         List<Catalogue.Row> rows =

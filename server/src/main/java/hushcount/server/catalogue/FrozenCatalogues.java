@@ -10,7 +10,7 @@ public final class FrozenCatalogues {
     /** Today's and tomorrow's, and yesterday's for a ledger that is behind. */
     private static final int MOST_KEPT = 3;
 
-    private record Opened(CheckedFile content, List<KeySpec> keys, Credits credits) {}
+    private record Opened(CheckedFile content, int day, List<KeySpec> keys, Credits credits) {}
 
     private final LocalFiles files;
     private final List<Opened> opened = new ArrayList<>();
@@ -20,18 +20,18 @@ public final class FrozenCatalogues {
     }
 
     /** Empty until this node has a sound copy of the file. */
-    public Optional<Credits> credits(String file, List<KeySpec> keys) {
-        return files.content(file).flatMap(content -> creditsIn(content, keys));
+    public Optional<Credits> credits(String file, int day, List<KeySpec> keys) {
+        return files.content(file).flatMap(content -> creditsIn(content, day, keys));
     }
 
-    private synchronized Optional<Credits> creditsIn(CheckedFile content, List<KeySpec> keys) {
+    private synchronized Optional<Credits> creditsIn(CheckedFile content, int day, List<KeySpec> keys) {
         for (Opened known : opened) {
-            if (known.content.equals(content) && known.keys.equals(keys)) {
+            if (known.content.equals(content) && known.day == day && known.keys.equals(keys)) {
                 return Optional.of(known.credits);
             }
         }
         try {
-            opened.add(new Opened(content, keys, new Credits(Catalogue.read(content.id(), content), keys)));
+            opened.add(new Opened(content, day, keys, new Credits(Catalogue.read(content.id(), content), day, keys)));
         } catch (CheckedFile.UnreadableException beingReplaced) {
             return Optional.empty();
         }

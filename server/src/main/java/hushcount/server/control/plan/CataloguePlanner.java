@@ -31,12 +31,7 @@ public final class CataloguePlanner {
      */
     public record Frozen(int day, Catalogue catalogue, boolean hasReleases) {
         public static Frozen of(int day, Catalogue catalogue) {
-            int earliest = Minutes.firstOf(day) - WatchList.MINUTES + 1;
-            return new Frozen(
-                    day,
-                    catalogue,
-                    catalogue
-                            .itemsReleasedAt(earliest, Minutes.lastOf(day))
+            return new Frozen(day, catalogue, catalogue.itemsWatchedOn(day)
                             .findAny()
                             .isPresent());
         }

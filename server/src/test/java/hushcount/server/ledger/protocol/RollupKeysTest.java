@@ -67,6 +67,7 @@ class RollupKeysTest implements Request.Reply {
     private SimulatedCopy leader;
     private CheckedFile catalogue;
     private Verdicts verdicts;
+ private Parameters parameters = PARAMETERS;
 
     @BeforeEach
     void lead(@TempDir Path directory) throws IOException {
@@ -131,6 +132,16 @@ class RollupKeysTest implements Request.Reply {
     }
 
     @Test
+    void aDayWithOnlyTheWatchListFindsEveryWatchedTrack() {
+        parameters = PARAMETERS.tryRollups(List.of(PARAMETERS.keys().getLast())).orElseThrow();
+
+        send(MIDNIGHT + 20, IntStream.range(0, TRACKS).mapToObj(track -> new Play(track, 1, MIDNIGHT + 20, track, "play")).toList());
+
+        assertThat(rows.stream().filter(row -> row.keyIndex == 1).map(row -> row.values.getFirst()))
+                .containsExactlyInAnyOrder("t25", "t26", "t27", "t29", "t30", "t31", "t33", "t34", "t35", "t37");
+    }
+
+    @Test
     void withoutTheCatalogueAnEventWaitsAndLosesNothing() {
         List<Play> duet = List.of(new Play(1, 1, releaseOf(14), 14, "save"));
         leader.sharedFiles = _ -> Optional.empty();
@@ -166,7 +177,7 @@ class RollupKeysTest implements Request.Reply {
         List<DayRules> rules = IntStream.of(DAY, DAY + 1)
                 .mapToObj(day -> new DayRules(
                         day,
-                        Calibration.of(PARAMETERS),
+                        Calibration.of(parameters),
                         60 * Minutes.MILLIS,
                         5 * Minutes.MILLIS,
                         0,
