@@ -1,5 +1,7 @@
 package hushcount.server.catalogue;
 
+import hushcount.privacy.Publishing;
+import java.util.BitSet;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.wire.Crc;
