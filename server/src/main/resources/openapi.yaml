@@ -657,7 +657,7 @@ components:
             repeats: {enum: [squared, spaced, exact]}
             self_set: {description: "Whether the caps followed from the day before, and pace heavy listeners.", type: boolean}
         floor: {type: integer}
-        min_stddev: {description: Over the day's minutes., type: number}
+        min_stddev: {description: Over the day's minutes. The watch list gives its largest here too., type: number}
         max_stddev: {type: number}
         min_threshold: {description: The published count at which a key becomes listed., type: integer}
         max_threshold: {type: integer}
