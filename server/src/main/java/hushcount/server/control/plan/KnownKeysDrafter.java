@@ -1,9 +1,15 @@
 package hushcount.server.control.plan;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.SharedFiles;
@@ -11,6 +17,7 @@ import hushcount.server.control.plan.KnownKeysPlanner.Choice;
 import hushcount.server.control.quorum.Quorum;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.view.HeapLender;
@@ -113,6 +120,7 @@ public final class KnownKeysDrafter {
                         .filter(keyIndex ->
                                 published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
                         .forEach(keyIndex -> readListed(published, keyIndex, known));
+                readRefusedShare(published, known);
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
@@ -135,6 +143,31 @@ public final class KnownKeysDrafter {
                         .join();
                 page.rows().forEach(row -> known.addListed(before.day().plan().calibration(), row.key(), row.count()));
             } while (!page.last());
+        }
+
+        private void readRefusedShare(View.Published before, KnownKeys known) {
+            Calibration calibration = before.day().plan().calibration();
+            Parameters earlier = calibration.parameters();
+            if (!earlier.estimation().enabled()) {
+                return;
+            }
+            Estimators.ofEveryone(
+                            calibration,
+                            0,
+                            0,
+                            lookUp(before, Tallies.keys(earlier, 0, List.of())),
+                            lookUp(before, HeavyListening.keys(earlier)))
+                    .mostRefusedShare(Activity.MINUTE)
+                    .ifPresent(refused -> known.addRefusedShare(calibration, refused));
+        }
+
+        /** Only at the one minute that a draft reads. */
+        private Estimator.Published lookUp(View.Published before, List<byte[]> keys) {
+            int[] minute = {PlanPatience.releaseOf(day - 1)};
+            List<KeyCounts> counts = keys.isEmpty()
+                    ? List.of()
+                    : counters.lookUp(view.topology(), before, keys, minute).join();
+            return (position, _) -> counts.get(position).count(0);
         }
 
         private Choice save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
