@@ -70,12 +70,12 @@ It does not check pacing or the points kept for preferred keys, which only refus
 
 | Mechanism | State | Built | Left to build |
 |---|---|---|---|
-| Exact charges, `per_key` to 100 | The plays | `Repeats.EXACT`, judged and audited | A setting, and histories in `plan` and the benchmarks. Callers that keep only a count charge n² under it. |
+| Exact charges, `per_key` to 100 | The plays | `Repeats.EXACT`, judged and audited | Making it the default. Callers that keep only a count charge n² under it. |
 | Prices by key | None | A ladder of 2^(step/4), up to 55,000; `SlotJudge.setPriceStep` | Each key's step in the plan; noise by step |
-| A rollup with its own matrix | Its plays, with hours or 0 in place of minutes | `Charges` for a tree of any height. One level gives n². | Passing the rollup's time and shares |
+| A rollup with its own matrix | Its plays, with hours or 0 in place of minutes | `Charges` for a tree of any height. One level gives n². | Nothing; see [catalogue-rollups.md](catalogue-rollups.md) |
 | Caps that change at a logged minute | None | | See below |
-| A watch list | An account with `per_key` 1 and 16 points | An effect says for each key by itself whether it counted | Offering it events that the main key refuses |
-| Several keys of one rollup for an event | None | A play names its key index | More plays in an effect than there are accounts |
+| A watch list | An account with `per_key` 1 and 16 points | An effect says for each key by itself whether it counted | Nothing |
+| Several keys of one rollup for an event | None | A play names its key index | Nothing: each further key is an effect of its own |
 
 - **Prices start at 1.** The tallies' tier 0 and the bound on keys touched need every event to cost a point. To make a key cheaper, raise the points and the others' prices.
   Steps of 19% in price are 9% in noise.
