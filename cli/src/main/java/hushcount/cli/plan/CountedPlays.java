@@ -11,7 +11,8 @@ final class CountedPlays {
     private final IntUnaryOperator firstOnKey;
     private final PlayHistory history = new PlayHistory();
 
-    // Lists of events, each as its number plus one: the latest of a key, by the key's first event, and the one before, by event.
+    // Lists of events, each as its number plus one: the latest of a key, by the key's first event, and the one before,
+    // by event.
     private final int[] latest;
     private final int[] before;
 

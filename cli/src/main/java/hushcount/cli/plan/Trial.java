@@ -2,7 +2,6 @@ package hushcount.cli.plan;
 
 import static hushcount.privacy.Tree.MINUTES;
 
-import hushcount.privacy.Repeats;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
@@ -13,6 +12,7 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Repeats;
 import hushcount.privacy.TallyRule;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
@@ -31,8 +31,8 @@ public final class Trial implements Bounding {
 
     private final Population population;
 
- /** Of the main key and the followed one, the indexes of those with exact charges. */
- private final int[] exactKeys;
+    /** Of the main key and the followed one, the indexes of those with exact charges. */
+    private final int[] exactKeys;
     /** By group, then {@link #series}, then minute. */
     private final AtomicLongArray tallies;
 
@@ -50,7 +50,10 @@ public final class Trial implements Bounding {
                 0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
         admissions = ThreadLocal.withInitial(() -> new Admission(plan.calibration()));
         this.population = population;
- exactKeys = IntStream.of(0, population.keyIndex()).distinct().filter(key -> calibration.parameters().capsOf(key).repeats() == Repeats.EXACT).toArray();
+        exactKeys = IntStream.of(0, population.keyIndex())
+                .distinct()
+                .filter(key -> calibration.parameters().capsOf(key).repeats() == Repeats.EXACT)
+                .toArray();
         tallies = new AtomicLongArray(2 * tiers() * population.groups() * MINUTES);
     }
 
@@ -101,9 +104,9 @@ public final class Trial implements Bounding {
             Arrays.fill(admission.keyStates, 0);
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
- for (CountedPlays plays : exact) {
- plays.showTo(admission, event);
-}
+            for (CountedPlays plays : exact) {
+                plays.showTo(admission, event);
+            }
             admission.preferred = prefers(diary.key(event));
             recorder.minute = minute;
             recorder.key = diary.key(event);
@@ -114,9 +117,9 @@ public final class Trial implements Bounding {
                 admission.sampleRefusal(minute, fingerprint, recorder);
             }
             counted[event] = (countedKeys >>> followed & 1) != 0;
- for (CountedPlays plays : exact) {
- plays.note(event, countedKeys);
-}
+            for (CountedPlays plays : exact) {
+                plays.note(event, countedKeys);
+            }
             mainStates[diary.firstOnMainKey(event)] = admission.keyStates[0];
             keyStates[diary.firstOnKey(event)] = admission.keyStates[followed];
         }

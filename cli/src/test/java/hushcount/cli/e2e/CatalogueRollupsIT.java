@@ -219,7 +219,8 @@ class CatalogueRollupsIT {
         assertThat(describe(saves, "minute")).isEqualTo("2026-03-07T07:59:00Z 120");
         assertThat(saves.required("estimate").isNull()).isTrue();
         assertThat(analyst.read("/v1/counts?album_id=x1&type=play").body()).contains("has a filter on type");
- assertThat(analyst.read("/v1/counts?album_id=x1&type=save&since=7d").body()).contains("a day without the rollup");
+        assertThat(analyst.read("/v1/counts?album_id=x1&type=save&since=7d").body())
+                .contains("a day without the rollup");
         assertThat(analyst.read("/v1/series?album_id=x1&type=save&per=1h")
                         .require()
                         .required("rows"))

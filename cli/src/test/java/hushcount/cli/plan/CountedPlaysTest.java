@@ -18,7 +18,8 @@ class CountedPlaysTest {
                 .map(repeats -> Parameters.DEFAULT.withCaps(new Caps(100, 12, 0, repeats)))
                 .toList();
 
-        List<Forecast> forecasts = Forecast.of(new GeneratedPopulation(new Model(Shape.REALISTIC.withListeners(5000), 1)), 1, settings, 1);
+        List<Forecast> forecasts =
+                Forecast.of(new GeneratedPopulation(new Model(Shape.REALISTIC.withListeners(5000), 1)), 1, settings, 1);
 
         assertThat(forecasts).map(Forecast::cappedShare).isSorted().doesNotHaveDuplicates();
     }

@@ -1,10 +1,10 @@
 package hushcount.server.catalogue;
 
-import hushcount.privacy.Publishing;
-import java.util.BitSet;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.Publishing;
 import hushcount.wire.Crc;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -18,8 +18,8 @@ public final class Credits {
 
     private static final int MOST_CACHED_BYTES = 256;
 
- /** Marking more would hold up the day's first events for long. */
- private static final int MOST_MARKED_ITEMS = 20_000;
+    /** Marking more would hold up the day's first events for long. */
+    private static final int MOST_MARKED_ITEMS = 20_000;
 
     private final Catalogue catalogue;
     private final List<KeySpec> keys;
@@ -28,9 +28,9 @@ public final class Credits {
     private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(1 << CACHE_BITS);
 
     /** An item whose place in the cache is not among these has no key. It never changes. */
- private final BitSet placesWithKeys;
+    private final BitSet placesWithKeys;
 
- public Credits(Catalogue catalogue, int day, List<KeySpec> keys) {
+    public Credits(Catalogue catalogue, int day, List<KeySpec> keys) {
         this.catalogue = catalogue;
         this.keys = keys;
         placesWithKeys = findPlacesWithKeys(day);
@@ -38,8 +38,12 @@ public final class Credits {
 
     /** On most days only the watch list needs the catalogue, and so few items have a key that the others need not be read. */
     private BitSet findPlacesWithKeys(int day) {
-        boolean onlyWatches = keys.stream().allMatch(key -> key.rule().fromCatalogue().isEmpty() || key.rule().publishing() == Publishing.WATCHED);
-        List<String> watched = onlyWatches ? catalogue.itemsWatchedOn(day).limit(MOST_MARKED_ITEMS).toList() : List.of();
+        boolean onlyWatches = keys.stream()
+                .allMatch(key ->
+                        key.rule().fromCatalogue().isEmpty() || key.rule().publishing() == Publishing.WATCHED);
+        List<String> watched = onlyWatches
+                ? catalogue.itemsWatchedOn(day).limit(MOST_MARKED_ITEMS).toList()
+                : List.of();
         BitSet places = new BitSet();
         places.set(0, 1 << CACHE_BITS, !onlyWatches || watched.size() == MOST_MARKED_ITEMS);
         for (String item : watched) {
@@ -62,9 +66,9 @@ public final class Credits {
     /** The credits of some item with that place. Fetching a block's guesses in one loop lets their cache misses overlap. */
     public byte[] guess(int place) {
         if (!placesWithKeys.get(place)) {
- return ItemCredits.NO_KEYS;
-}
- byte[] cached = cache.getAcquire(place);
+            return ItemCredits.NO_KEYS;
+        }
+        byte[] cached = cache.getAcquire(place);
         // Reading the length is what fetches the array.
         return cached != null && cached.length > 0 ? cached : ItemCredits.UNKNOWN;
     }

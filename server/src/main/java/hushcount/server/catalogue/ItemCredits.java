@@ -31,9 +31,9 @@ public final class ItemCredits {
     private static final int ITEM = Integer.BYTES * Parameters.MAX_KEYS;
 
     /** For an item that is known to have no key. They do not name it. */
- static final byte[] NO_KEYS = new byte[ITEM];
+    static final byte[] NO_KEYS = new byte[ITEM];
 
- private ItemCredits() {}
+    private ItemCredits() {}
 
     /** The item lies between the two places of the bytes. */
     static byte[] write(byte[] bytes, int from, int to, List<Catalogue.Row> rows, List<KeySpec> keys) {
@@ -75,7 +75,8 @@ public final class ItemCredits {
 
     static boolean areOf(byte[] credits, byte[] bytes, int from, int to) {
         int end = ITEM + to - from;
-        return credits.length == NO_KEYS.length || (end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to));
+        return credits.length == NO_KEYS.length
+                || (end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to));
     }
 
     /** How many keys the item has in a rollup from the catalogue. */

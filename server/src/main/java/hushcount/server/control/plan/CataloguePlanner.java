@@ -31,9 +31,8 @@ public final class CataloguePlanner {
      */
     public record Frozen(int day, Catalogue catalogue, boolean hasReleases) {
         public static Frozen of(int day, Catalogue catalogue) {
-            return new Frozen(day, catalogue, catalogue.itemsWatchedOn(day)
-                            .findAny()
-                            .isPresent());
+            return new Frozen(
+                    day, catalogue, catalogue.itemsWatchedOn(day).findAny().isPresent());
         }
 
         /**

@@ -67,7 +67,9 @@ public final class RollupKeys {
 
     public void turnTo(List<String> fields) {
         String file = rules.catalogue();
-        credits = file == null ? null : catalogues.credits(file, rules.day(), specs()).orElse(null);
+        credits = file == null
+                ? null
+                : catalogues.credits(file, rules.day(), specs()).orElse(null);
         itemPlace = credits == null ? -1 : fields.indexOf(credits.field());
         if (!areAllPlain && !fields.equals(batchFields)) {
             batchFields = fields;

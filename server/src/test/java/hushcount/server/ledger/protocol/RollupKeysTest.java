@@ -67,7 +67,7 @@ class RollupKeysTest implements Request.Reply {
     private SimulatedCopy leader;
     private CheckedFile catalogue;
     private Verdicts verdicts;
- private Parameters parameters = PARAMETERS;
+    private Parameters parameters = PARAMETERS;
 
     @BeforeEach
     void lead(@TempDir Path directory) throws IOException {
@@ -135,7 +135,11 @@ class RollupKeysTest implements Request.Reply {
     void aDayWithOnlyTheWatchListFindsEveryWatchedTrack() {
         parameters = PARAMETERS.tryRollups(List.of(PARAMETERS.keys().getLast())).orElseThrow();
 
-        send(MIDNIGHT + 20, IntStream.range(0, TRACKS).mapToObj(track -> new Play(track, 1, MIDNIGHT + 20, track, "play")).toList());
+        send(
+                MIDNIGHT + 20,
+                IntStream.range(0, TRACKS)
+                        .mapToObj(track -> new Play(track, 1, MIDNIGHT + 20, track, "play"))
+                        .toList());
 
         assertThat(rows.stream().filter(row -> row.keyIndex == 1).map(row -> row.values.getFirst()))
                 .containsExactlyInAnyOrder("t25", "t26", "t27", "t29", "t30", "t31", "t33", "t34", "t35", "t37");
