@@ -55,6 +55,9 @@ public interface Environment extends Clock {
     /** The memory that the system cannot take back from this process. */
     long residentBytes();
 
+    /** The processor time that all of this process's threads have used so far. */
+    long processorNanos();
+
     /** Gives back the heap that only holds garbage. It takes a pause. */
     void collectGarbage();
 

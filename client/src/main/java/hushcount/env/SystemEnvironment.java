@@ -102,6 +102,15 @@ final class SystemEnvironment implements Environment {
     }
 
     @Override
+    public long processorNanos() {
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
+    }
+
+    @Override
     public void collectGarbage() {
         System.gc();
     }

@@ -1,12 +1,12 @@
 package hushcount.cli.setup;
 
-import hushcount.server.store.SystemCalls;
 import hushcount.cli.api.Failure;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
+import hushcount.server.store.SystemCalls;
 import java.nio.channels.UnresolvedAddressException;
 import java.nio.file.Files;
 import java.nio.file.Path;

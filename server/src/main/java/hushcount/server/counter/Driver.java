@@ -56,9 +56,9 @@ final class Driver implements AutoCloseable {
         worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
         lanes = new ShardWorkers(env, "counter", Urgency.RELEASE, MOST_LANES);
         // At a start, the release waits for the ledgers just as much, and so do events.
- recoveries = env.pool("counter-recovery", Urgency.VERDICT, RECOVERY_THREADS);
+        recoveries = env.pool("counter-recovery", Urgency.VERDICT, RECOVERY_THREADS);
         backlog = new CountingBacklog(env);
-this.delays = delays;
+        this.delays = delays;
         this.copies = copies;
         this.views = views;
         this.peerFiles = peerFiles;

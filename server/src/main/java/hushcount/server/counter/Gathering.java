@@ -2,8 +2,6 @@ package hushcount.server.counter;
 
 import hushcount.formats.Minutes;
 import hushcount.server.counter.Pulls.Arrival;
-import hushcount.server.shuffle.feed.DeltaFeed;
-import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import java.time.Duration;
 import java.util.Collection;
 
@@ -34,8 +32,6 @@ final class Gathering {
     }
 
     private static boolean mayWait(Arrival arrival, int minute) {
-        return arrival.isMidMinute()
-                && arrival.from().openMinute() == minute
-                && !arrival.isFull();
+        return arrival.isMidMinute() && arrival.from().openMinute() == minute && !arrival.isFull();
     }
 }

@@ -63,7 +63,8 @@ final class Backlogs {
             }
         }
         if (countersPressure() > 1) {
-            lines.add("its counters have been behind for " + countersBehind.get().toSeconds() + " s" + advice);
+            lines.add(
+                    "its counters have been behind for " + countersBehind.get().toSeconds() + " s" + advice);
         }
         return lines;
     }

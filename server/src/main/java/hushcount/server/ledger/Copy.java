@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one ledger shard. */
 final class Copy implements FeedServer.Source {
-    
 
     final UpgradingMachine machine;
     final Replica replica;
@@ -60,7 +59,7 @@ final class Copy implements FeedServer.Source {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
- this.throttle = new Throttle(env);
+        this.throttle = new Throttle(env);
         this.proposer = new Proposer(env, replica, machine.logOn(replica), wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }

@@ -24,7 +24,8 @@ final class Intake {
             ClusterView cluster,
             Map<Integer, Copy> copies,
             LedgerReplicas replicas,
-            Lease lease, BiPredicate<Copy, EventBatch> hasRoom,
+            Lease lease,
+            BiPredicate<Copy, EventBatch> hasRoom,
             LedgerMetrics metrics) {
         this.cluster = cluster;
         this.copies = copies;

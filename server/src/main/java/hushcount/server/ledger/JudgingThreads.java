@@ -1,11 +1,11 @@
 package hushcount.server.ledger;
 
-import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The threads that a node's shards share for judging, and for the reads that judging waits for. */
 final class JudgingThreads implements AutoCloseable {

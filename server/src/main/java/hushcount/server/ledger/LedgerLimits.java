@@ -1,7 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.files.ShardFiles;
-
 /** The sizes at which a copy's files and its judging do their work. */
 public record LedgerLimits(
         hushcount.server.ledger.files.Limits files, hushcount.server.ledger.protocol.Limits judging) {

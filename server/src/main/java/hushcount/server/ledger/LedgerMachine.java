@@ -1,12 +1,12 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.leader.Heirs;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
@@ -182,7 +182,13 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     CopyBacklog backlog(long unappliedBytes) {
         Loaded state = loaded;
-        return state == null ? CopyBacklog.NONE : new CopyBacklog(unappliedBytes, state.files.pendingBytes(), state.files.overdueBytes(), state.judge.neededBytes());
+        return state == null
+                ? CopyBacklog.NONE
+                : new CopyBacklog(
+                        unappliedBytes,
+                        state.files.pendingBytes(),
+                        state.files.overdueBytes(),
+                        state.judge.neededBytes());
     }
 
     long slotBytes() {

@@ -38,9 +38,24 @@ final class LedgerMetrics {
                 "outbox_bytes",
                 "Rows on disk that wait for the counters' checkpoints",
                 copy -> copy.outbox().bytes());
-        sum(registry, copies, "unapplied_bytes", "Entries that copies have logged and not yet applied", copy -> copy.backlog().unappliedBytes());
-        sum(registry, copies, "overdue_bytes", "Effects that checkpoints should have taken in by now", copy -> copy.backlog().overdueBytes());
-        sum(registry, copies, "unchecked_copies", "Copies that have yet to read their files through after a start", copy -> copy.replica.hasCheckedFiles() ? 0 : 1);
+        sum(
+                registry,
+                copies,
+                "unapplied_bytes",
+                "Entries that copies have logged and not yet applied",
+                copy -> copy.backlog().unappliedBytes());
+        sum(
+                registry,
+                copies,
+                "overdue_bytes",
+                "Effects that checkpoints should have taken in by now",
+                copy -> copy.backlog().overdueBytes());
+        sum(
+                registry,
+                copies,
+                "unchecked_copies",
+                "Copies that have yet to read their files through after a start",
+                copy -> copy.replica.hasCheckedFiles() ? 0 : 1);
         sum(
                 registry,
                 copies,

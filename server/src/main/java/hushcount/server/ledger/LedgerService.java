@@ -1,9 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.leader.Heirs;
-import hushcount.server.view.LedgerShard;
-import hushcount.wire.EventBatch;
-import java.util.function.Supplier;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
@@ -12,7 +8,10 @@ import hushcount.server.admin.Space;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.Heirs;
+import hushcount.server.ledger.leader.LeadLoad;
 import hushcount.server.ledger.leader.LeaderFitness;
+import hushcount.server.ledger.leader.ProcessorGauge;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -25,9 +24,11 @@ import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
+import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,16 +56,17 @@ public final class LedgerService implements AutoCloseable {
 
     private final Environment env;
     private final String self;
- private final ClusterView cluster;
+    private final ClusterView cluster;
     private final Lease lease;
+    private final ProcessorGauge processor;
     private final Horizon horizon;
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Backlogs backlogs = new Backlogs(copies.values());
- private final Heirs heirs;
- private final LeaderFitness fitness;
- private final Worker upkeep;
+    private final Heirs heirs;
+    private final LeaderFitness fitness;
+    private final Worker upkeep;
     private final DiskGuard disk;
     private final Upgrade upgrade;
     private final OlderDaySweeper sweeper;
@@ -95,15 +98,20 @@ public final class LedgerService implements AutoCloseable {
 
         this.env = env;
         self = peers.self();
-this.cluster = cluster;
+        this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
+        processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
         room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, backlogs::pressures);
-        heirs = new Heirs(env, shard -> Optional.ofNullable(copies.get(shard)).map(copy -> copy.machine.warmth()).orElse(Heirs.Warmth.SMALL));
+        heirs = new Heirs(
+                env,
+                shard -> Optional.ofNullable(copies.get(shard))
+                        .map(copy -> copy.machine.warmth())
+                        .orElse(Heirs.Warmth.SMALL));
         // A node that would refuse all events is not fit to lead.
         fitness = new LeaderFitness(
                 env,
@@ -111,7 +119,9 @@ this.cluster = cluster;
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
-                        .map(copy -> copy.replica), heirs);
+                        .map(copy -> copy.replica),
+                heirs,
+                this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
@@ -252,12 +262,17 @@ this.cluster = cluster;
                 && capacity.hasMemory()
                 && !own.endangersHeap()
                 && room.onOtherNodes(shard.id(), shard.placement())
-                && copy.throttle.admits(batch.size(), Math.max(own.pressure(), room.pressureOnMajority(shard.id(), shard.placement(), backlogs.countersPressure())));
+                && copy.throttle.admits(
+                        batch.size(),
+                        Math.max(
+                                own.pressure(),
+                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.countersPressure())));
     }
 
     /** A preferred leader counts from its start, so that no other follower takes its memory first. */
     private boolean isHeir(Copy copy) {
-        return heirs.isOffered(copy.shard.id()) || copy.shard.placement().target().getFirst().equals(self);
+        return heirs.isOffered(copy.shard.id())
+                || copy.shard.placement().target().getFirst().equals(self);
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
@@ -302,7 +317,18 @@ this.cluster = cluster;
                         .toList();
     }
 
+    private LeadLoad leadLoad() {
+        return new LeadLoad(
+                copies.values().stream()
+                        .filter(copy -> copy.replica.isLeader())
+                        .mapToDouble(copy -> copy.shard.share())
+                        .sum(),
+                copies.values().stream().mapToDouble(copy -> copy.shard.share()).sum(),
+                processor.busyShare());
+    }
+
     private void measure() {
+        processor.sample();
         capacity.measure(
                 copyBytes(),
                 copies.values().stream()

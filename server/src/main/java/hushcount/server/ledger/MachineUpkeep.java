@@ -1,10 +1,9 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.leader.Heirs.Warmth;
-import hushcount.env.Urgency;
-import java.util.function.Predicate;
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.Heirs.Warmth;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
 import hushcount.server.view.ClusterView;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What a node's {@link LedgerMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class MachineUpkeep implements AutoCloseable {
@@ -79,8 +79,11 @@ final class MachineUpkeep implements AutoCloseable {
 
     /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
     void divideMemory(NodeMemory memory, Predicate<Copy> isHeir, boolean isAtEase) {
-        boolean hasTime = isAtEase && copies.stream().noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
-                || ((copy.replica.isLeader() || isHeir.test(copy)) && copy.machine.warmth() == Warmth.WARMING));
+        boolean hasTime = isAtEase
+                && copies.stream()
+                        .noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
+                                || ((copy.replica.isLeader() || isHeir.test(copy))
+                                        && copy.machine.warmth() == Warmth.WARMING));
         List<LedgerMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
         long budgetBytes = memory.roomBytes();

@@ -1,8 +1,5 @@
 package hushcount.server.ledger;
 
-import java.util.HashMap;
-import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -10,6 +7,7 @@ import hushcount.server.view.Placement;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class PeerCapacity {
@@ -52,8 +52,12 @@ final class PeerCapacity {
         peers.register(PeerMethod.ROOM, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
             Backlogs.Pressures pressures = backlogs.get();
-            answer.writeLong(Double.doubleToLongBits(pressures.counters())).writeVarint(pressures.byShard().size());
-            pressures.byShard().forEach((shard, pressure) -> answer.writeVarint(shard).writeLong(Double.doubleToLongBits(pressure)));
+            answer.writeLong(Double.doubleToLongBits(pressures.counters()))
+                    .writeVarint(pressures.byShard().size());
+            pressures
+                    .byShard()
+                    .forEach((shard, pressure) ->
+                            answer.writeVarint(shard).writeLong(Double.doubleToLongBits(pressure)));
             fullShards.get().forEach(answer::writeVarint);
             return CompletableFuture.completedFuture(answer.toByteArray());
         });
@@ -62,7 +66,7 @@ final class PeerCapacity {
     /**
      * For a leader that has room itself; never blocks. No copy that judges an older format's day may be out of memory, since
      * its node would be killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
-     * sealing. 
+     * sealing.
      */
     boolean onOtherNodes(int shard, Placement placement) {
         int fit = 1;
@@ -75,7 +79,7 @@ final class PeerCapacity {
             }
             if (answer != null && placement.members().contains(node)) {
                 fit += answer.disk() ? 1 : 0;
- anyUnfit |= !answer.disk();
+                anyUnfit |= !answer.disk();
             }
         }
         return !anyUnfit || 2 * fit > placement.members().size();

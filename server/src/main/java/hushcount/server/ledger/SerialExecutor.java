@@ -3,7 +3,6 @@ package hushcount.server.ledger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Runs tasks one at a time and in order, on a pool that it shares with others. A task must not throw. */
 final class SerialExecutor implements Executor {

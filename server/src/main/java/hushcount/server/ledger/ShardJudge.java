@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
 final class ShardJudge {
@@ -51,7 +50,7 @@ final class ShardJudge {
     private final JudgingThreads threads;
     private final Executor judge;
     private final Judging judging;
-    
+
     private volatile long slotBytes;
     private volatile long neededBytes;
     private volatile boolean isWarm;

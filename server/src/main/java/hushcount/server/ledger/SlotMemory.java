@@ -19,10 +19,10 @@ final class SlotMemory {
         HEIR,
         /** Any other follower that has an allowance already. */
         WARM,
- COLD,
- /** A cold one on a node that has no time to open its slots. It gets nothing. */
- PUT_OFF
-}
+        COLD,
+        /** A cold one on a node that has no time to open its slots. It gets nothing. */
+        PUT_OFF
+    }
 
     record Claim(Rank rank, long neededBytes) {
         boolean leads() {

@@ -127,7 +127,7 @@ public final class Services implements AutoCloseable {
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
- ledger.watchCounters(counter::behindFor);
+            ledger.watchCounters(counter::behindFor);
             controller = running.keep(new ControllerService(
                     env,
                     new Founding(genesis, permit, authority, env),
@@ -185,7 +185,7 @@ public final class Services implements AutoCloseable {
                 clockOffset(),
                 ledger.memory(),
                 ledger.room(),
- ledger.backlogs(),
+                ledger.backlogs(),
                 soundSharedFiles(),
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),

@@ -91,7 +91,8 @@ public final class SystemCalls {
 
     /** Linked at first use, since other systems lack them or give them another meaning. */
     private static final class Linux {
-        static final MethodHandle SETPRIORITY = NativeMemory.link("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+        static final MethodHandle SETPRIORITY =
+                NativeMemory.link("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
         static final MethodHandle ADJTIMEX = NativeMemory.link("adjtimex", FunctionDescriptor.of(JAVA_INT, ADDRESS));
     }
 

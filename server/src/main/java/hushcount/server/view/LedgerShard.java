@@ -64,6 +64,11 @@ public record LedgerShard(
         return rescue != null && rescue.nextMinute() == nextMinute && leftToSurvivor();
     }
 
+    /** The share of all listeners that it owns. */
+    public double share() {
+        return ((range.last() - range.first()) >>> 1) / 0x1p63;
+    }
+
     public boolean leftToSurvivor() {
         return rescue != null && placement.holders().equals(List.of(rescue.survivor()));
     }

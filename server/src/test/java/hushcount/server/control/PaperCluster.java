@@ -203,7 +203,7 @@ public final class PaperCluster {
                                 crowded.contains(node)
                                         ? Space.NONE
                                         : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
- backlogs.getOrDefault(node, List.of()),
+                                backlogs.getOrDefault(node, List.of()),
                                 withoutSharedFiles.contains(node)
                                         ? List.of()
                                         : state.view().sharedFiles(),

@@ -1,14 +1,14 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.Backlogs.Pressures;
-import java.util.Map;
 import static hushcount.server.ledger.BareLedgers.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.server.ledger.Backlogs.Pressures;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Placement;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PeerCapacityTest {
@@ -43,7 +43,8 @@ class PeerCapacityTest {
         until(() -> leader.pressureOnMajority(SHARD, on("slower", "silent"), 0) == 3);
         until(() -> leader.pressureOnMajority(SHARD, on("slow", "slower"), 0) == 1.5);
         until(() -> leader.pressureOnMajority(SHARD, on("slow", "prompt"), 0) == 0);
-        assertThat(leader.pressureOnMajority(SHARD + 1, on("slow", "slower"), 0)).isZero();
+        assertThat(leader.pressureOnMajority(SHARD + 1, on("slow", "slower"), 0))
+                .isZero();
     }
 
     @Test
@@ -57,7 +58,11 @@ class PeerCapacityTest {
 
     private PeerCapacity node(String id, boolean disk, boolean memory) {
         return new PeerCapacity(
-                Environment.SYSTEM, network.join(id), () -> disk, () -> memory ? List.of() : List.of(SHARD), () -> Pressures.NONE);
+                Environment.SYSTEM,
+                network.join(id),
+                () -> disk,
+                () -> memory ? List.of() : List.of(SHARD),
+                () -> Pressures.NONE);
     }
 
     private PeerCapacity nodeThatIsBehind(String id, Pressures pressures) {

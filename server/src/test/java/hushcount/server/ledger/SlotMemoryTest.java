@@ -1,9 +1,9 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.SlotMemory.Rank;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.ledger.SlotMemory.Claim;
+import hushcount.server.ledger.SlotMemory.Rank;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +35,8 @@ class SlotMemoryTest {
         long wanted = heir.wantedBytes();
 
         assertThat(SlotMemory.divide(3 * GB, List.of(WARM, LEADER, heir))).containsExactly(0, 3 * GB - wanted, wanted);
-        assertThat(SlotMemory.divide(3 * GB, List.of(heir, LEADER, new Claim(Rank.WARM_HEIR, GB)))).containsExactly(0, 3 * GB - wanted, wanted);
+        assertThat(SlotMemory.divide(3 * GB, List.of(heir, LEADER, new Claim(Rank.WARM_HEIR, GB))))
+                .containsExactly(0, 3 * GB - wanted, wanted);
     }
 
     @Test

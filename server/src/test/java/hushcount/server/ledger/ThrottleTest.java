@@ -45,7 +45,7 @@ class ThrottleTest {
 
     @Test
     void aDebtEndsWithTheBacklog() {
- clock.advanceMillis(1000);
+        clock.advanceMillis(1000);
         assertThat(throttle.admits(1 << 20, 2)).isTrue();
         assertThat(throttle.admits(100, 2)).isFalse();
         assertThat(throttle.admits(1 << 20, 1)).isTrue();

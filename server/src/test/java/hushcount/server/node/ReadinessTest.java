@@ -120,7 +120,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 ClockOffset.NONE,
                 new NodeMemory(1, 1, 0),
                 Space.NONE,
- List.of(),
+                List.of(),
                 List.of(),
                 NodeReport.ControllerCopy.WORKING,
                 List.of(),

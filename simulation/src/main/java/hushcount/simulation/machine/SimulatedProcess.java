@@ -149,7 +149,10 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
-    public long residentBytes() {
+public long processorNanos() { return machine.busyNanos; }
+
+@Override
+public long residentBytes() {
         return machine.residentBytes;
     }
 

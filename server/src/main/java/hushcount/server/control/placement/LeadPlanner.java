@@ -22,7 +22,7 @@ final class LeadPlanner {
         this.pool = pool;
         memory = new LeadMemory(shards, nodeReports);
         ledShares = new Loads(pool.forShards());
-        shards.forEach(shard -> ledShares.add(shard.placement().target().getFirst(), Placements.weight(shard)));
+        shards.forEach(shard -> ledShares.add(shard.placement().target().getFirst(), shard.share()));
     }
 
     /**
@@ -54,7 +54,7 @@ final class LeadPlanner {
                 .sorted(Comparator.comparingDouble(ledShares::of))
                 .toList();
         String idlest = idlestFirst.getFirst();
-        return ledShares.of(members.getFirst()) - ledShares.of(idlest) > Placements.weight(shard) + Loads.TOLERANCE
+        return ledShares.of(members.getFirst()) - ledShares.of(idlest) > shard.share() + Loads.TOLERANCE
                         && memory.spareBytes(idlest) >= withGrowth(shard)
                         && mayReorder(shard)
                 ? reorder(shard, idlestFirst)
@@ -81,8 +81,8 @@ final class LeadPlanner {
     }
 
     private LedgerShard reorder(LedgerShard shard, List<String> order) {
-        ledShares.add(shard.placement().target().getFirst(), -Placements.weight(shard));
-        ledShares.add(order.getFirst(), Placements.weight(shard));
+        ledShares.add(shard.placement().target().getFirst(), -shard.share());
+        ledShares.add(order.getFirst(), shard.share());
         memory.add(memory.leaderOf(shard), -nodeReports.leadBytes(shard));
         memory.add(order.getFirst(), nodeReports.leadBytes(shard));
         return shard.with(Placement.on(order));

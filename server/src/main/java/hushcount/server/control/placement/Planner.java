@@ -57,7 +57,7 @@ public final class Planner {
         this.nodeReports = nodeReports;
         this.pool = new NodePool(state, nodeReports);
         this.allLeadBytes = state.topology().ledgers().stream()
-                .mapToDouble(shard -> nodeReports.leadBytes(shard) / Placements.weight(shard))
+                .mapToDouble(shard -> nodeReports.leadBytes(shard) / shard.share())
                 .min()
                 .orElse(0);
         this.nextLedgerId = state.policy().nextLedgerId();
@@ -101,7 +101,7 @@ public final class Planner {
             memoryBytes = Math.max(memoryBytes, copy.size().memoryBytes());
             diskBytes = Math.max(diskBytes, copy.size().diskBytes());
         }
-        return new Cargo(Placements.weight(shard), new Space(memoryBytes, diskBytes));
+        return new Cargo(shard.share(), new Space(memoryBytes, diskBytes));
     }
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
@@ -265,7 +265,7 @@ public final class Planner {
 
     /** Shards never merge, so one of a cluster that is far too small for its day is not cut up without end. */
     private boolean isTooLarge(LedgerShard shard) {
-        double bytes = Placements.weight(shard) * allLeadBytes;
+        double bytes = shard.share() * allLeadBytes;
         return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE
                 && shard.placement().members().stream()
                         .flatMap(node -> nodeReports.report(node).stream())
@@ -275,7 +275,7 @@ public final class Planner {
 
     /** How many nodes' even shares of the listeners a shard owns. */
     private double evenSharesOf(LedgerShard shard) {
-        return Placements.weight(shard) * pool.forShards().size();
+        return shard.share() * pool.forShards().size();
     }
 
     private double widestShare() {

@@ -5,27 +5,43 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.view.LedgerShard;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
-/** Tells other nodes whether this one could lead a shard well, and asks them the same. */
+/**
+ * Tells other nodes whether this one could lead a shard well, and asks them the same.
+ *
+ * <p>A slow leader may be on a poor machine, or in a cluster that is busy everywhere. So a node relieves it in only two cases: if
+ * it will then still lead less than the slow one did, or if it is at ease and has processor time to spare. The first case needs
+ * no rest, so a lead that turns out to be too much for its heir goes straight back.
+ */
 public final class LeaderFitness {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A replica that keeps up trails the leader's log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
-    /** A node that was strained more recently relieves nobody, so nothing moves when all are overloaded. */
+    /** A node that was strained more recently takes no more than an even share of the leads. */
     private static final Duration AT_EASE = Duration.ofSeconds(10);
 
     /** The rest after a relief grows fourfold with each further one, so that busy nodes do not pass shards to and fro. */
     private static final Duration SHORTEST_REST = Duration.ofSeconds(5);
 
-    /** Also before a node that needed relief gets its own shards back. */
-    static final Duration FULL_REST = Duration.ofMinutes(5);
+    private static final Duration FULL_REST = Duration.ofMinutes(5);
+
+    /** The least rest before a node that needed relief gets its own shards back. */
+    static final Duration REST_BEFORE_RETURN = Duration.ofSeconds(30);
+
+    /** A node gives away or takes one lead in this time, since its load does not show a hand-over that is under way. */
+    private static final Duration HAND_OVER = Duration.ofSeconds(2);
+
+    /** A copy whose slots must take turns can give no relief. */
+    private static final Duration NEVER = Duration.ofDays(1);
 
     /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
     static final Duration TIME_TO_WARM = Duration.ofSeconds(8);
@@ -34,16 +50,27 @@ public final class LeaderFitness {
     private final Peers peers;
     private final IntFunction<Optional<Replica>> replicas;
     private final Heirs heirs;
+    private final Supplier<LeadLoad> load;
+    private volatile Promise promised = new Promise(0, 0, 0);
     private volatile long strainedNanos;
     private volatile long relievedNanos;
     private volatile long restNanos;
 
-    /** @param coldAfter see {@link Heirs#accepts} */
-    private record Terms(Duration rest, boolean urgent, Duration coldAfter) {}
+    /**
+     * @param coldAfter see {@link Heirs#accepts}
+     * @param shardShare of all listeners; 0 unless it is a call for relief
+     * @param askersLedShare the same for all the shards that the asking node leads
+     */
+    private record Terms(Duration rest, boolean urgent, Duration coldAfter, double shardShare, double askersLedShare) {}
+
+    /** The last relief that this node agreed to give. */
+    private record Promise(int shard, double shardShare, long atNanos) {}
 
     /** The function gives this node's replica of a shard. */
-    public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs) {
- this.heirs = heirs;
+    public LeaderFitness(
+            Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs, Supplier<LeadLoad> load) {
+        this.load = load;
+        this.heirs = heirs;
         this.clock = clock;
         strainedNanos = clock.nanoTime() - Duration.ofDays(1).toNanos();
         relievedNanos = strainedNanos;
@@ -83,13 +110,25 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
-        // Without a rest it is a call for relief, which a copy whose slots must take turns cannot give.
-        return ask(node, shard, lastIndex, new Terms(rest, false, rest.isZero() ? Duration.ofDays(1) : TIME_TO_WARM));
+        return ask(node, shard, lastIndex, new Terms(rest, false, TIME_TO_WARM, 0, 0));
+    }
+
+    /** Whether that node has applied nearly up to that entry, and would serve the shard better. Never fails. */
+    CompletableFuture<Boolean> canRelieve(String node, LedgerShard shard, long lastIndex) {
+        return ask(
+                node,
+                shard.id(),
+                lastIndex,
+                new Terms(Duration.ZERO, false, NEVER, shard.share(), load.get().ledShare()));
+    }
+
+    boolean wasJustRelieved() {
+        return clock.nanoTime() - relievedNanos < HAND_OVER.toNanos();
     }
 
     /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
     CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex, Duration coldAfter) {
- return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter));
+        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, 0, 0));
     }
 
     private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
@@ -97,7 +136,11 @@ public final class LeaderFitness {
                 .writeByte(VERSION)
                 .writeVarint(shard)
                 .writeSignedVarint(lastIndex)
-                .writeVarint(terms.rest.toNanos()).writeBoolean(terms.urgent).writeVarint(terms.coldAfter.toNanos());
+                .writeVarint(terms.rest.toNanos())
+                .writeBoolean(terms.urgent)
+                .writeVarint(terms.coldAfter.toNanos())
+                .writeLong(Double.doubleToLongBits(terms.shardShare))
+                .writeLong(Double.doubleToLongBits(terms.askersLedShare));
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
@@ -107,17 +150,35 @@ public final class LeaderFitness {
         ByteReader in = new ByteReader(request);
         in.expectVersion(VERSION, "a question about leading a ledger");
         int shard = in.readVarint();
- Optional<Replica> replica = replicas.apply(shard);
+        Optional<Replica> replica = replicas.apply(shard);
         long lastIndex = in.readSignedVarint();
         boolean keepsUp = replica.map(Replica::status)
                 .filter(status -> status.role() == ReplicaStatus.Role.FOLLOWER)
                 .filter(status -> lastIndex - status.appliedIndex() <= MOST_UNAPPLIED)
                 .isPresent();
-        long now = clock.nanoTime();
-        boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong())
-                && isAtEase();
-        boolean urgent = in.readBoolean();
-        boolean accepts = keepsUp && (rested || urgent) && heirs.accepts(shard, Duration.ofNanos(in.readVarlong()));
+        var terms = new Terms(
+                Duration.ofNanos(in.readVarlong()),
+                in.readBoolean(),
+                Duration.ofNanos(in.readVarlong()),
+                Double.longBitsToDouble(in.readLong()),
+                Double.longBitsToDouble(in.readLong()));
+        boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter);
+        if (accepts && terms.shardShare > 0) {
+            promised = new Promise(shard, terms.shardShare, clock.nanoTime());
+        }
         return new ByteWriter().writeBoolean(accepts).toByteArray();
+    }
+
+    private boolean isWilling(int shard, Terms terms) {
+        long now = clock.nanoTime();
+        boolean rested = now - relievedNanos >= Math.max(restNanos, terms.rest.toNanos()) && isAtEase();
+        if (terms.shardShare == 0) {
+            return rested || terms.urgent;
+        }
+        Promise last = promised;
+        boolean isComing = last.shardShare > 0 && last.shard != shard && now - last.atNanos < HAND_OVER.toNanos();
+        LeadLoad own = load.get().withLead(isComing ? last.shardShare : 0);
+        return own.staysBelow(terms.askersLedShare, terms.shardShare)
+                || (rested && !isComing && own.hasProcessorFor(terms.shardShare));
     }
 }

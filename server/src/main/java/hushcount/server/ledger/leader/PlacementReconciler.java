@@ -1,6 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.Replica;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +70,7 @@ public final class PlacementReconciler {
                 && !target.getFirst().equals(fitness.self())) {
             offerLead(
                     target.getFirst(),
-                    fitness.isFit(target.getFirst(), shard.id(), status.lastIndex(), LeaderFitness.FULL_REST),
+                    fitness.isFit(target.getFirst(), shard.id(), status.lastIndex(), LeaderFitness.REST_BEFORE_RETURN),
                     () -> {});
         }
     }
@@ -81,7 +81,7 @@ public final class PlacementReconciler {
      */
     public void seekRelief(LedgerShard shard, boolean takesEvents) {
         fitness.strained();
-        if (clock.nanoTime() - askedNanos < ASKING_GAP_NANOS) {
+        if (clock.nanoTime() - askedNanos < ASKING_GAP_NANOS || hasJustTried()) {
             return;
         }
         askedNanos = clock.nanoTime();
@@ -89,7 +89,7 @@ public final class PlacementReconciler {
         for (String node : shard.placement().target()) {
             if (!node.equals(fitness.self())) {
                 CompletableFuture<Boolean> willing = takesEvents
-                        ? fitness.isFit(node, shard.id(), lastIndex, Duration.ZERO)
+                        ? fitness.canRelieve(node, shard, lastIndex).thenApply(yes -> yes && !fitness.wasJustRelieved())
                         : fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO);
                 offerLead(node, willing, () -> {
                     fitness.relieved();
@@ -124,6 +124,10 @@ public final class PlacementReconciler {
                 replica.transferLeadership(node);
             }
         });
+    }
+
+    private synchronized boolean hasJustTried() {
+        return clock.nanoTime() - lastTryNanos < gapNanos;
     }
 
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */

@@ -35,7 +35,7 @@ final class OpenSlots {
     private final Host host;
     private final Recent recent;
     private final long mostRecentBytes;
-private final Runnable whenOpened;
+    private final Runnable whenOpened;
     private final TreeMap<Integer, DaySlots> days = new TreeMap<>();
     private int firstKeptDay;
     private int openDay;
@@ -334,7 +334,7 @@ private final Runnable whenOpened;
                 opened.forEach(Slot::close);
             }
             releaseCommit();
- if (isWanted && failure != null) {
+            if (isWanted && failure != null) {
                 host.filesFailed(failure);
             } else {
                 whenOpened.run();

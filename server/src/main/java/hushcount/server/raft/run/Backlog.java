@@ -73,7 +73,8 @@ public final class Backlog {
     /** A replica that keeps up asks nobody. */
     private CompletableFuture<Boolean> isAwaited() {
         long own = weight();
-        // Applying to files costs far less than the leader's judging, and a takeover would wait for whatever was put off.
+        // Applying to files costs far less than the leader's judging, and a takeover would wait for whatever was put
+        // off.
         if (own > MOST_PUT_OFF_BYTES && run.driver().decides() && run.driver().keepsStateInFiles()) {
             return CompletableFuture.completedFuture(true);
         }

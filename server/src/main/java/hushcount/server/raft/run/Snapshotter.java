@@ -135,7 +135,7 @@ public final class Snapshotter {
                 && nodeTurn.tryAcquire()) {
             // Applying waits for a snapshot that falls far behind it.
             // One of links costs little, and holds up the upkeep of the files meanwhile.
-(run.isLeader() || driver.keepsStateInFiles() ? Urgency.VERDICT : Urgency.BULK).adopt();
+            (run.isLeader() || driver.keepsStateInFiles() ? Urgency.VERDICT : Urgency.BULK).adopt();
             try {
                 writeAsAsked(driver);
             } finally {

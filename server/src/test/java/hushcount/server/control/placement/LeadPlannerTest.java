@@ -95,7 +95,7 @@ class LeadPlannerTest {
     /** Each node's listeners take a quarter of its memory, for which its one shard splits twice. */
     private static PaperCluster withFourLeadsEach(int nodes) {
         PaperCluster cluster = new PaperCluster(nodes, 3);
-        cluster.leadBytes = shard -> (long) (Placements.weight(shard) * nodes * MEMORY_BYTES / 4);
+        cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / 4);
         cluster.settle();
         assertThat(leaders(cluster)).hasSize(4 * nodes).filteredOn("n1"::equals).hasSize(4);
         return cluster;

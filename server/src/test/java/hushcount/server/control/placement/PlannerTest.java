@@ -279,7 +279,7 @@ class PlannerTest {
         return topology.roster().nodes().stream()
                 .mapToDouble(node -> topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(node.id()))
-                        .mapToDouble(Placements::weight)
+                        .mapToDouble(LedgerShard::share)
                         .sum())
                 .summaryStatistics();
     }

@@ -13,8 +13,10 @@ import hushcount.wire.HashRange;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class PlacementReconcilerTest {
     }
 
     private final StandingClock clock = new StandingClock();
+    private final Map<String, LeadLoad> loads = new ConcurrentHashMap<>();
     private final MemoryNetwork network = new MemoryNetwork();
     private final BlockingQueue<String> commands = new LinkedBlockingQueue<>();
     private final LeaderFitness a = node("a", 0);
@@ -52,6 +55,36 @@ class PlacementReconcilerTest {
         new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD, true);
         assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
         assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isFalse();
+    }
+
+    @Test
+    void aNodeTakesMoreThanItsShareOfLeadsOnlyWithProcessorTimeToSpare() {
+        loads.put("c", new LeadLoad(1, 3, 0.75));
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isFalse();
+
+        loads.put("c", new LeadLoad(1, 3, 0.5));
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();
+    }
+
+    @Test
+    void aLeadThatIsTooMuchForItsHeirGoesBackWithoutARest() {
+        a.strained();
+        a.relieved();
+        loads.put("a", new LeadLoad(0, 3, 0.9));
+        assertThat(c.canRelieve("a", SHARD, 100).join()).isFalse();
+
+        loads.put("c", new LeadLoad(2, 3, 1));
+        assertThat(c.canRelieve("a", SHARD, 100).join()).isTrue();
+    }
+
+    @Test
+    void aNodeTakesOneLeadAtATime() {
+        var other = new LedgerShard(2, HashRange.ALL, Placement.on(NODES), 0, 0, null);
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();
+        assertThat(b.canRelieve("c", other, 100).join()).isFalse();
+
+        clock.nanos = Duration.ofSeconds(3).toNanos();
+        assertThat(b.canRelieve("c", other, 100).join()).isTrue();
     }
 
     @Test
@@ -119,7 +152,7 @@ class PlacementReconcilerTest {
 
         clock.nanos = LeaderFitness.TIME_TO_WARM.toNanos();
         assertThat(a.isAble("c", 1, 100, LeaderFitness.TIME_TO_WARM).join()).isTrue();
-        assertThat(a.isFit("c", 1, 100, Duration.ZERO).join()).isFalse();
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isFalse();
 
         warmth = Heirs.Warmth.WARMING;
         assertThat(a.isAble("c", 1, 100, LeaderFitness.TIME_TO_WARM).join()).isFalse();
@@ -148,7 +181,12 @@ class PlacementReconcilerTest {
     }
 
     private LeaderFitness node(String id, int unapplied) {
-        return new LeaderFitness(clock, network.join(id), _ -> Optional.of(replica(unapplied)), new Heirs(clock, _ -> warmth));
+        return new LeaderFitness(
+                clock,
+                network.join(id),
+                _ -> Optional.of(replica(unapplied)),
+                new Heirs(clock, _ -> warmth),
+                () -> loads.getOrDefault(id, new LeadLoad(1, 3, 0)));
     }
 
     private Replica replica(int unapplied) {

@@ -8,18 +8,14 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
-import hushcount.wire.EventBatch;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +28,8 @@ class SpareOpeningTest implements Request.Reply {
 
     @Test
     void aFollowerOpensOneSlotAtATimeAndGivesUpAnOpeningThatFallsFarBehind(@TempDir Path directory) throws IOException {
-        try (var leader = copyIn(directory.resolve("leader")); var follower = copyIn(directory.resolve("follower"))) {
+        try (var leader = copyIn(directory.resolve("leader"));
+                var follower = copyIn(directory.resolve("follower"))) {
             follower.allowance = 0;
             while (events < 300) {
                 countOne(leader, follower);
@@ -57,7 +54,8 @@ class SpareOpeningTest implements Request.Reply {
     }
 
     private SimulatedCopy copyIn(Path directory) throws IOException {
-        return new SimulatedCopy(directory, Fixtures.origin(NOON, 0), (_, _, entry) -> proposed.add(entry), new SplittableRandom(1));
+        return new SimulatedCopy(
+                directory, Fixtures.origin(NOON, 0), (_, _, entry) -> proposed.add(entry), new SplittableRandom(1));
     }
 
     /** The follower's reads get no turn. */
