@@ -149,10 +149,12 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
-public long processorNanos() { return machine.busyNanos; }
+    public long processorNanos() {
+        return machine.busyNanos;
+    }
 
-@Override
-public long residentBytes() {
+    @Override
+    public long residentBytes() {
         return machine.residentBytes;
     }
 

@@ -8,13 +8,11 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,10 +23,6 @@ public final class Placements {
 
     /** A lone node has two, so that it can judge on two cores. */
     private static final int FEWEST_LEDGERS = 2;
-
-    private static final int SCATTERED_LEADS = 2;
-    private static final int FEWEST_TO_SCATTER = 8;
-    private static final int MOST_TO_SCATTER = 250;
 
     private Placements() {}
 
@@ -42,29 +36,13 @@ public final class Placements {
         return CellPlanner.arrange(new Roster(1, nodes, controller), List.of(), genesis.settings());
     }
 
-    /**
-     * Each node leads the same number. In a larger cluster its shards have different peers, so that its leads go to different
-     * nodes if it fails or is slow.
-     */
+    /** One for each node to lead, since Raft's work follows the number of groups. */
     public static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int firstId) {
-        List<Placement> placements = new ArrayList<>(spread(roster, nodes, Math.max(FEWEST_LEDGERS, nodes.size())));
-        for (int round = 1; round < leadsPerNode(nodes.size()); round++) {
-            List<NodeAddress> mixed = new ArrayList<>(nodes);
-            Collections.shuffle(mixed, new SplittableRandom(round));
-            placements.addAll(spread(roster, mixed, nodes.size()));
-        }
+        List<Placement> placements = spread(roster, nodes, Math.max(FEWEST_LEDGERS, nodes.size()));
         List<HashRange> ranges = HashRange.ALL.split(placements.size());
         return IntStream.range(0, ranges.size())
                 .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))
                 .toList();
-    }
-
-    /**
-     * Raft's work follows the number of groups, and the feed's the number of ledgers times that of counters. So a cluster has
-     * only one if it has too few nodes to scatter leads over, or very many. Its shards still split as they grow.
-     */
-    private static int leadsPerNode(int nodes) {
-        return nodes >= FEWEST_TO_SCATTER && nodes <= MOST_TO_SCATTER ? SCATTERED_LEADS : 1;
     }
 
     public static List<Placement> spread(Roster roster, List<NodeAddress> nodes, int shards) {
@@ -83,6 +61,7 @@ public final class Placements {
         }
         return placements;
     }
+
 
     /** The nodes that have a copy of anything, or are getting one. */
     public static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
