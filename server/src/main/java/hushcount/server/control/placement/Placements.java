@@ -62,7 +62,6 @@ public final class Placements {
         return placements;
     }
 
-
     /** The nodes that have a copy of anything, or are getting one. */
     public static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
         return Stream.of(ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
