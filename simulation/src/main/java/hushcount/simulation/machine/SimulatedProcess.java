@@ -149,6 +149,11 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public long processorNanos() {
+        return machine.busyNanos;
+    }
+
+    @Override
     public long residentBytes() {
         return machine.residentBytes;
     }
