@@ -64,6 +64,7 @@ final class Checkpoint {
     }
 
     private FreshIds replayRuns(Slot slot) throws IOException {
+        slot.expectShortLife();
         var fresh = new FreshIds(slot, Math.toIntExact(tailEffects()));
         for (Run run : view.layout().runsFrom(before.firstRun())) {
             for (Run.Section section : run.sectionsOf(before.range())) {

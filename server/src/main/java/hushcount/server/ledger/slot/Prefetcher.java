@@ -20,8 +20,14 @@ final class Prefetcher {
     // For each event that has a slot.
     private final int[] places = new int[SlotJudge.CAPACITY];
     private final Region[] regions = new Region[SlotJudge.CAPACITY];
+    private final long[] heads = new long[SlotJudge.CAPACITY];
     private final long[] hashes = new long[SlotJudge.CAPACITY];
     private final long[] plays = new long[SlotJudge.CAPACITY];
+    private final long[] buckets = new long[SlotJudge.CAPACITY];
+    private final long[] lists = new long[SlotJudge.CAPACITY];
+    /** 0 for an exact list. */
+    private final int[] shapes = new int[SlotJudge.CAPACITY];
+
     private int count;
 
     Prefetcher(Precision[] precisions) {
@@ -35,7 +41,7 @@ final class Prefetcher {
         lines.fetch();
         for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
             hashKeys(keyIndex, keyHashes[keyIndex]);
-            listIndexesAndLists(keyIndex);
+            listLists(keyIndex);
             lines.fetch();
             listRecentPlays();
             listWords(keyIndex);
@@ -69,33 +75,39 @@ final class Prefetcher {
             Listeners.listHead(region, guess, lines);
             places[known] = places[at];
             regions[known] = region;
+            heads[known] = region.head(guess);
             known += ~guess >>> (Integer.SIZE - 1);
         }
         count = known;
     }
 
+    /** Also lists each key's bucket in the index of recent plays. */
     private void hashKeys(int keyIndex, long[] keyHashes) {
+        Precision precision = precisions[keyIndex];
         for (int at = 0; at < count; at++) {
             int event = places[at];
-            plays[at] = Head.fingerprinted(
-                    regions[at].head(guesses[event]),
-                    precisions.length,
-                    keyIndex,
-                    Play.of(keyHashes[event], keyIndex, 0, 0));
-            hashes[at] = RecentPlays.indexHash(guesses[event], plays[at], precisions[keyIndex]);
+            long play = Head.fingerprinted(heads[at], precisions.length, keyIndex, Play.of(keyHashes[event], keyIndex, 0, 0));
+            long hash = RecentPlays.indexHash(guesses[event], play, precision);
+            long bucket = regions[at].playIndex.home(hash);
+            plays[at] = play;
+            hashes[at] = hash;
+            buckets[at] = bucket;
+            lines.add(bucket);
         }
     }
 
-    private void listIndexesAndLists(int keyIndex) {
+    private void listLists(int keyIndex) {
+        int bits = precisions[keyIndex].heavyBits();
         for (int at = 0; at < count; at++) {
-            long account = account(at, keyIndex);
+            long account = Head.account(heads[at], keyIndex);
             long list = regions[at].list(account);
             int size = Head.listSize(account);
-            lines.add(regions[at].playIndex.home(hashes[at]));
+            lists[at] = list;
             if (Head.hasCompactList(account)) {
-                lines.add(CompactList.entry(
-                        list, size, CompactList.bucketOf(plays[at], precisions[keyIndex].heavyBits())));
+                shapes[at] = size;
+                lines.add(CompactList.entry(list, size, CompactList.bucketOf(plays[at], bits)));
             } else {
+                shapes[at] = 0;
                 int place = ExactList.likelyPlace(size, plays[at]);
                 lines.add(ExactList.address(list, Math.max(0, place - EXACT_REACH)));
                 lines.add(ExactList.address(list, place));
@@ -106,25 +118,16 @@ final class Prefetcher {
 
     private void listRecentPlays() {
         for (int at = 0; at < count; at++) {
-            RecentPlays.listRecord(regions[at], hashes[at], lines);
+            RecentPlays.listRecord(regions[at], buckets[at], hashes[at], lines);
         }
     }
 
     private void listWords(int keyIndex) {
+        int bits = precisions[keyIndex].heavyBits();
         for (int at = 0; at < count; at++) {
-            long account = account(at, keyIndex);
-            if (Head.hasCompactList(account)) {
-                CompactList.listWords(
-                        regions[at].list(account),
-                        Head.listSize(account),
-                        precisions[keyIndex].heavyBits(),
-                        plays[at],
-                        lines);
+            if (shapes[at] != 0) {
+                CompactList.listWords(lists[at], shapes[at], bits, plays[at], lines);
             }
         }
-    }
-
-    private long account(int at, int keyIndex) {
-        return Head.account(regions[at].head(guesses[places[at]]), keyIndex);
     }
 }

@@ -87,8 +87,7 @@ final class RecentPlays {
     }
 
     /** Lists what a search will read after the hash's first bucket. For a new key it adds lines that are of no use. */
-    static void listRecord(Region region, long hash, Lines lines) {
-        long bucket = region.playIndex.home(hash);
+    static void listRecord(Region region, long bucket, long hash, Lines lines) {
         long record = region.recentPlay(NumberIndex.number(bucket, NumberIndex.matches(bucket, hash)));
         lines.add(record);
         lines.add(record + RECORD_BYTES - 1);

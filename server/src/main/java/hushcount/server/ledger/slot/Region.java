@@ -74,16 +74,14 @@ final class Region implements AutoCloseable {
 
     /** @param usedBytes how many are sure to be used, so that huge pages waste little on them */
     static HugePages reserve(long mostBytes, long usedBytes) {
-        return new HugePages(RESERVED_GROWTH * mostBytes + LEAST_RESERVE_BYTES, advisedBytes(usedBytes));
+        return new HugePages(RESERVED_GROWTH * mostBytes + LEAST_RESERVE_BYTES, usedBytes);
     }
 
-    /** A large region also grows by huge pages, since the faults of small ones cost more than filling them does. */
-    private static long advisedBytes(long usedBytes) {
-        return usedBytes < LARGE_BYTES ? usedBytes : Long.MAX_VALUE;
-    }
-
-    private static long hugeBytes(long usedBytes) {
-        return usedBytes < LARGE_BYTES ? usedBytes : Memory.roundUp(usedBytes, HugePages.BYTES);
+    /** Lets a large region grow by huge pages. They cost less time than small ones, and waste a megabyte on average. */
+    void growInHugePages() {
+        if (usedBytes() >= LARGE_BYTES) {
+            pages.preferHugePages();
+        }
     }
 
     /** Works out the parts' addresses from their sizes. */
@@ -119,7 +117,7 @@ final class Region implements AutoCloseable {
 
     /** The memory that the system has had to provide. */
     long residentBytes() {
-        return Memory.roundUp(hugeBytes(usedBytes()), PAGE_BYTES);
+        return Memory.roundUp(usedBytes(), PAGE_BYTES);
     }
 
     MemorySegment used() {
@@ -128,7 +126,7 @@ final class Region implements AutoCloseable {
 
     /** Says that the memory up to this address will be filled. */
     void expectUseUpTo(long address) {
-        pages.preferHugePages(advisedBytes(address - start()));
+        pages.preferHugePages(address - start());
     }
 
     void makeRoomForPlays(int count) {

@@ -222,6 +222,11 @@ public final class Slot implements AutoCloseable {
         ignoresIds = true;
     }
 
+    /** For a slot that only replays a tail and is then closed. It spends a little memory to do that faster. */
+    public void expectShortLife() {
+        region().growInHugePages();
+    }
+
     boolean ignoresIds() {
         return ignoresIds;
     }
