@@ -45,6 +45,7 @@ final class Courier {
     private final Map<Node, Long> heldSinceMillis = new HashMap<>();
     private long probedMillis;
     private String lastProblem = "no answer yet";
+    private int shardOfLastProblem;
 
     Courier(
             Doors doors,
@@ -169,6 +170,9 @@ final class Courier {
         if (outcome instanceof Ingest.Judged judged) {
             if (judged.verdicts().size() == attempt.batch.count()) {
                 lane.finish(attempt, judged.verdicts(), now);
+                if (lane.shard().id() == shardOfLastProblem) {
+                    lastProblem = "the cluster gives verdicts, but more slowly than events come";
+                }
             } else {
                 retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
             }
@@ -205,6 +209,7 @@ final class Courier {
     }
 
     private void noteFailure(Attempt attempt, String problem) {
+        shardOfLastProblem = attempt.lane.shard().id();
         lastProblem = "shard " + attempt.lane.shard().id() + " on " + attempt.node.id() + ": " + problem;
         if (attempt.lane.backoff().failures() >= FAILURES_TO_DOUBT_ROUTE) {
             routes.doubt();
