@@ -170,11 +170,15 @@ final class Dispatcher {
         }
     }
 
+    String reasonForWaiting() {
+        return courier.lastProblem();
+    }
+
     private void watchOldest(long now) {
         long age = now - oldest().sentMillis;
         if (age >= WARNING_GAP_MILLIS && now - warnedMillis >= WARNING_GAP_MILLIS) {
             warnedMillis = now;
-            LOG.log(Level.WARNING, "Events have waited " + age / 1000 + " s for a verdict; " + courier.lastProblem());
+            LOG.log(Level.WARNING, "Events have waited " + age / 1000 + " s for a verdict; " + reasonForWaiting());
         }
         if (age >= deadlineMillis && now - expiredMillis >= EXPIRY_GAP_MILLIS) {
             expiredMillis = now;

@@ -144,6 +144,15 @@ class DispatcherTest {
     }
 
     @Test
+    void aFailedTryIsNotBlamedForWaitsOnceItsShardAnswers() {
+        sim.await(sim.send(100));
+        sim.ledgers.depose(sim.nodes.getFirst());
+        sim.await(sim.send(100));
+
+        assertThat(sim.dispatcher.reasonForWaiting()).startsWith("the cluster gives verdicts");
+    }
+
+    @Test
     void withoutFaultsAListenersEventsStayInOrderAndGoOnce() {
         sim.latencyMillis = _ -> 1 << sim.random.nextInt(9);
         for (int round = 0; round < 200; round++) {
