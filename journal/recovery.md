@@ -55,6 +55,10 @@ have one limit for the node. The next run, at a lower rate, had at most 439 MB o
 | A drain | 0.4 | 0.9 | Over 40 |
 | With them, at 250,000 a second and with memory to spare: a power cut | 20.0 | 17.0 | 22 |
 | A graceful restart | 0.7 | 0.7 | 19 |
+| With them, at 80,000 a second, 0.04 GB led: a graceful restart | 0.8 | 0.7 | 16 |
+| Then with memory for only about the led slots: one kill after saturation | 3.7 | 0.9 | 19 |
+| A second fault | 10.2 | 14.7 | 17 |
+| A drain, while all shards split | 3.6 | 1.3 | 24 |
 
 In that last power cut the nodes listened after 3 to 5 s, the controller had a leader after 6, and the ledgers started after 7. Their leaders had replayed after 11 s and were warm after 14 to 18, while the counters recounted the minute.
 Of a node's first 12.6 processor seconds, the compilers took 4.6, the counters 2.3, the main thread 1.2 and opening slots 0.7.
@@ -81,4 +85,5 @@ The starting thread now outranks it, for the same effect. Less than that is save
 - Ledgers start only once the controller has a leader, and hold their own elections after that.
 - Elections do not favour a warm follower. A cold winner hands over only after a second of strain.
 - A node that gets SIGTERM without a maintenance mark hands its leads to followers that may be cold.
+- A split's child opens its slots from the files, though its parent had them in memory.
 - The background read is not paced, and was not measured on a slow disk.
