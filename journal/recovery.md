@@ -60,7 +60,9 @@ have one limit for the node. The next run, at a lower rate, had at most 439 MB o
 | A second fault | 10.2 | 14.7 | 17 |
 | A drain, while all shards split | 3.6 | 1.3 | 24 |
 
-In that last power cut the nodes listened after 3 to 5 s, the controller had a leader after 6, and the ledgers started after 7. Their leaders had replayed after 11 s and were warm after 14 to 18, while the counters recounted the minute.
+The nodes of the last four rows could not rank their threads.
+
+In the second power cut the nodes listened after 3 to 5 s, the controller had a leader after 6, and the ledgers started after 7. Their leaders had replayed after 11 s and were warm after 14 to 18, while the counters recounted the minute.
 Of a node's first 12.6 processor seconds, the compilers took 4.6, the counters 2.3, the main thread 1.2 and opening slots 0.7.
 
 ## A faster start
@@ -82,6 +84,7 @@ The starting thread now outranks it, for the same effect. Less than that is save
 ## What remains
 
 - A power cut takes over 15 s on one core. Counters recount up to a whole minute, and about a third of all time is compiling, which only a JDK that caches machine code will end.
+- A node's first TLS handshakes take up to 2 s, probably because the compilers outrank them. Holding the optimizing compiler back until the node has a view is untried.
 - Ledgers start only once the controller has a leader, and hold their own elections after that.
 - Elections do not favour a warm follower. A cold winner hands over only after a second of strain.
 - A node that gets SIGTERM without a maintenance mark hands its leads to followers that may be cold.
