@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
-import hushcount.server.store.MemoryNetwork;
-
 import hushcount.server.raft.host.NumberList;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.MemoryNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -30,7 +30,8 @@ class StateFileCheckTest {
 
     @Test
     void aFileThatIsNoLongerNeededIsNotMissed() throws IOException {
-        assertThatCode(checkThatIsOvertakenBy(snapshot("next", "a", "c"))::readThrough).doesNotThrowAnyException();
+        assertThatCode(checkThatIsOvertakenBy(snapshot("next", "a", "c"))::readThrough)
+                .doesNotThrowAnyException();
     }
 
     private StateFileCheck checkThatIsOvertakenBy(Path next) throws IOException {
