@@ -7,7 +7,9 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
+import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.Host;
 import hushcount.server.ledger.protocol.JudgedEntry;
@@ -55,6 +57,8 @@ final class ThreeCopies implements AutoCloseable {
         REFRESH,
         /** Runs and checkpoints. */
         UPKEEP,
+        /** Of the effects that no checkpoint has taken in when the day ends. */
+        LAST_AUDIT,
         SNAPSHOT
     }
 
@@ -82,6 +86,16 @@ final class ThreeCopies implements AutoCloseable {
             }
             logReader.accept(entry);
         }
+    }
+
+    void audit(int day) {
+        copies.forEach(copy -> copy.time(Phase.LAST_AUDIT, () -> {
+            try (Reading reading = copy.files.reading()) {
+                for (SlotInfo stored : reading.slots(day)) {
+                    reading.audit(day, stored.range());
+                }
+            }
+        }));
     }
 
     void takeSnapshots() {

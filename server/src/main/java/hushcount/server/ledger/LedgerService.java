@@ -9,7 +9,9 @@ import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.Heirs;
+import hushcount.server.ledger.leader.LeadLoad;
 import hushcount.server.ledger.leader.LeaderFitness;
+import hushcount.server.ledger.leader.ProcessorGauge;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -56,6 +58,7 @@ public final class LedgerService implements AutoCloseable {
     private final String self;
     private final ClusterView cluster;
     private final Lease lease;
+    private final ProcessorGauge processor;
     private final Horizon horizon;
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
@@ -98,6 +101,7 @@ public final class LedgerService implements AutoCloseable {
         this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
         lease = new Lease(env);
+        processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
@@ -116,7 +120,8 @@ public final class LedgerService implements AutoCloseable {
                         .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
                         .map(copy -> copy.replica),
-                heirs);
+                heirs,
+                this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
@@ -312,7 +317,18 @@ public final class LedgerService implements AutoCloseable {
                         .toList();
     }
 
+    private LeadLoad leadLoad() {
+        return new LeadLoad(
+                copies.values().stream()
+                        .filter(copy -> copy.replica.isLeader())
+                        .mapToDouble(copy -> copy.shard.share())
+                        .sum(),
+                copies.values().stream().mapToDouble(copy -> copy.shard.share()).sum(),
+                processor.busyShare());
+    }
+
     private void measure() {
+        processor.sample();
         capacity.measure(
                 copyBytes(),
                 copies.values().stream()
