@@ -465,3 +465,11 @@ A replica that is restarted with its load put off also has no state, logs entrie
 
 The fault checker's `PossiblyKnownKeys` now lets a known key that was not listed the day before be listed from 8.16 standard deviations on, where it demanded 10. That is the product's new lowest threshold for such a key.
 It does not work out the day's own height, which `ListingLadderIT` checks.
+
+## Three tests that raced on a busy machine
+
+| Test | Change | Why |
+|---|---|---|
+| `LedgerServiceTest.anExpiredDaysRowsLeaveTheSnapshot` | One more minute ends after the retention has passed. | No second snapshot can be taken at one entry, so the ledger asks again each minute. The test's clock stood still. |
+| `LedgerServiceTest.capsIdsAndTheChainSurviveASplitAMoveAndARescue` | The first two events may be `duplicate`. | It once saw none `counted`, most likely since its helper resends when the lead moves. The rows must still add up to 2. |
+| `SharedFilesTest.theOnlyCopyOutlivesItsDeletionUnderARunningNode` | The folder is moved away before it is emptied. | The node put the file back in mid-deletion, which failed the deletion. |

@@ -127,3 +127,6 @@ Only 29% of the events counted, since 180 tracks leave nothing but repeats. The 
 
 **The question for real machines, written before the run.** Does a server with one core, 4 GiB and 32 GiB of disk hold a two-hundredth of the day through those faults, and how long are the waits with that much state?
 One machine cannot say: the nodes would share its page cache, and need more disk than it has. Nine servers are the fewest of which a zone can lose one and keep two. Six more run `bench/run recovery`, which asks the same of each kind of fault.
+
+**The first run failed, with no fault** (d4eefeb4, scale 0.045, 900,000 events a second). Busy leaders offered their leads 79 times in 19 minutes, to whichever peer would take one. By 04:15 one node led six shards
+and two led none, and events had waited 396 s. Early on, the nodes without a lead had 15 to 40% of their core idle. It was stopped there. A lead now moves only if that evens the leads out, or its heir has time to spare.

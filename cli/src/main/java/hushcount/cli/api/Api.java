@@ -277,7 +277,8 @@ public final class Api {
     private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request, boolean mayRepeat) {
         request.setHeader("Authorization", "Bearer " + token);
         int first = current;
-        for (int i = 0; i < urls.size(); i++) {
+        int tries = urls.size();
+        for (int i = 0; i < tries; i++) {
             int index = (first + i) % urls.size();
             URI url = urls.get(index);
             try {
@@ -292,6 +293,10 @@ public final class Api {
                 }
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
+                if (i == 0 && e instanceof HttpConnectTimeoutException) {
+                    // On a busy machine a process's first handshake can time out by itself, so that node is asked again.
+                    tries++;
+                }
             } catch (IOException e) {
                 if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
                         .anyMatch(CertificateException.class::isInstance)) {

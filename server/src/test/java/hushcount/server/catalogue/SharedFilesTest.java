@@ -96,7 +96,8 @@ class SharedFilesTest extends StagedViews {
     void theOnlyCopyOutlivesItsDeletionUnderARunningNode() throws IOException {
         String id = add(start("n1"));
         name(id);
-        Directories.deleteTree(root.resolve("n1"));
+        // In one step, since the node may put the file back while its folder is being emptied.
+        Directories.deleteTree(Files.move(root.resolve("n1"), root.resolve("deleted")));
 
         Eventually.await("it is back", () -> Files.exists(root.resolve("n1/files/" + id)));
         stop("n1");

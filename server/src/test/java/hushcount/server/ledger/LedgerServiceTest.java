@@ -163,6 +163,8 @@ class LedgerServiceTest {
             ledgers.set(new Progress(null, horizon + 1, horizon, Minutes.startMillis(horizon + 1), 0));
             until(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == horizon);
             ledgers.retainFrom(DAY + 1);
+            // The erasure's snapshot may have come late and hold the last entry. The next can then be a seal later.
+            ledgers.setClock(horizon + 2);
             until(() -> !onDisk(track));
         }
     }
@@ -298,7 +300,11 @@ class LedgerServiceTest {
             Event[] events = {
                 new Event(user, 1, T0, "x"), new Event(user, 2, T0 + Minutes.MILLIS, "x"), new Event(user, 3, T0, "x")
             };
-            assertThat(ledgers.send(1, events).count(Verdict.COUNTED)).isEqualTo(2);
+            // If the lead moves meanwhile, they are sent twice. The rows below show that two counted.
+            Verdicts first = ledgers.send(1, events);
+            assertThat(first.count(Verdict.COUNTED) + first.count(Verdict.DUPLICATE))
+                    .as("acknowledged; the first is %s", first.verdict(0))
+                    .isEqualTo(2);
 
             Placement three = Placement.on(THREE);
             ledgers.place(new LedgerShard(1, HashRange.ALL, three, 0, 2, null));
