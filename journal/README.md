@@ -63,6 +63,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
 | | [fault-checker.md](fault-checker.md) | Judging the promises from outside, and planted bugs |
 | | [late-first-tries.md](late-first-tries.md) | A refused event that was counted, and the fence that makes refusals final |
+| | [placing-leads.md](placing-leads.md) | Copies by disk, leads by memory and load, and waiting for a silent zone |
+| | [sizing.md](sizing.md) | What `plan` and self-set caps take a listener to need |
 | | [full-memory.md](full-memory.md) | A copy that only stores, moves by memory, and what a node says without a controller |
 | | [simulation.md](simulation.md) | Running whole nodes from a seed, and what that found |
 | | [whole-day.md](whole-day.md) | Checking runs on machines that share no files, and what a full day asks of one node |

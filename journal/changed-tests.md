@@ -452,7 +452,8 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `StoringPlannerTest` | `LeadPlannerTest`: an even start, a dead node, a broken and a left-out copy, and the warning about a failure |
 | `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
 | `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
-| `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |
+| `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot, within three eighths of the memory |
+| `LargeCapsTest.memoryAndDiskAreWhatIsPlannedForThem` | Deleted, since nothing is planned by the older tables. **No test compares `ListenerSize` with real slots;** [the benchmark does](sizing.md). |
 
 ## Rollups from the catalogue
 

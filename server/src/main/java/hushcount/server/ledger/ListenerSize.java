@@ -22,7 +22,7 @@ public final class ListenerSize {
 
     // An open slot also holds the plays since its checkpoint, unpacked and once for each rollup.
     private static final double OPEN_UNDER_SMALL_CAPS = 1.65;
-    private static final double OPEN_UNDER_LARGE_CAPS = 1.25;
+    private static final double OPEN_UNDER_LARGE_CAPS = 1.2;
     private static final double OPEN_PER_ROLLUP = 0.085;
 
     private static final int STORED_ID_BYTES = 10;

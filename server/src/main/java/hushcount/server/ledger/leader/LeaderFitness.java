@@ -1,5 +1,9 @@
 package hushcount.server.ledger.leader;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -51,7 +55,8 @@ public final class LeaderFitness {
     private final IntFunction<Optional<Replica>> replicas;
     private final Heirs heirs;
     private final Supplier<LeadLoad> load;
-    private volatile Promise promised = new Promise(0, 0, 0);
+    private final AtomicInteger turns = new AtomicInteger();
+private volatile Promise promised = new Promise(0, 0, 0);
     private volatile long strainedNanos;
     private volatile long relievedNanos;
     private volatile long restNanos;
@@ -122,7 +127,15 @@ public final class LeaderFitness {
                 new Terms(Duration.ZERO, false, NEVER, shard.share(), load.get().ledShare()));
     }
 
-    boolean wasJustRelieved() {
+    /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
+List<String> heirsInTurn(LedgerShard shard) {
+List<String> others = new ArrayList<>(shard.placement().target());
+others.remove(self());
+Collections.rotate(others, turns.getAndIncrement());
+return others;
+}
+
+boolean wasJustRelieved() {
         return clock.nanoTime() - relievedNanos < HAND_OVER.toNanos();
     }
 
