@@ -30,18 +30,18 @@ class CostTest {
     }
 
     @Test
-void smallDisksAskForMoreNodes() {
-machines.peak = 1.0;
-Cost ample = cost(40_000_000, 100, 300);
-machines.nodeDiskGib = 32;
-Cost small = cost(40_000_000, 100, 300);
+    void smallDisksAskForMoreNodes() {
+        machines.peak = 1.0;
+        Cost ample = cost(40_000_000, 100, 300);
+        machines.nodeDiskGib = 32;
+        Cost small = cost(40_000_000, 100, 300);
 
-assertThat(small.nodes()).isGreaterThan(ample.nodes());
-assertThat(small.diskBytes() / small.nodes()).isBetween(28L << 30, 32L << 30);
-}
+        assertThat(small.nodes()).isGreaterThan(ample.nodes());
+        assertThat(small.diskBytes() / small.nodes()).isBetween(28L << 30, 32L << 30);
+    }
 
-@Test
-void nodesFollowWhicheverRunsOutFirst() {
+    @Test
+    void nodesFollowWhicheverRunsOutFirst() {
         assertThat(cost(100_000, 30, 120).nodes()).isEqualTo(3);
         machines.peak = 6e6;
         Cost busy = cost(100_000, 30, 120);

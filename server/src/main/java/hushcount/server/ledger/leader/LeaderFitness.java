@@ -1,9 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -13,8 +9,12 @@ import hushcount.server.view.LedgerShard;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -56,7 +56,7 @@ public final class LeaderFitness {
     private final Heirs heirs;
     private final Supplier<LeadLoad> load;
     private final AtomicInteger turns = new AtomicInteger();
-private volatile Promise promised = new Promise(0, 0, 0);
+    private volatile Promise promised = new Promise(0, 0, 0);
     private volatile long strainedNanos;
     private volatile long relievedNanos;
     private volatile long restNanos;
@@ -128,14 +128,14 @@ private volatile Promise promised = new Promise(0, 0, 0);
     }
 
     /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
-List<String> heirsInTurn(LedgerShard shard) {
-List<String> others = new ArrayList<>(shard.placement().target());
-others.remove(self());
-Collections.rotate(others, turns.getAndIncrement());
-return others;
-}
+    List<String> heirsInTurn(LedgerShard shard) {
+        List<String> others = new ArrayList<>(shard.placement().target());
+        others.remove(self());
+        Collections.rotate(others, turns.getAndIncrement());
+        return others;
+    }
 
-boolean wasJustRelieved() {
+    boolean wasJustRelieved() {
         return clock.nanoTime() - relievedNanos < HAND_OVER.toNanos();
     }
 

@@ -87,14 +87,21 @@ public final class PlacementReconciler {
         askedNanos = clock.nanoTime();
         long lastIndex = replica.status().lastIndex();
         CompletableFuture<Boolean> earlierIsWilling = CompletableFuture.completedFuture(false);
-for (String node : fitness.heirsInTurn(shard)) {
-CompletableFuture<Boolean> willing = takesEvents ? fitness.canRelieve(node, shard, lastIndex) : fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO);
-offerLead(node, willing.thenCombine(earlierIsWilling, (yes, taken) -> yes && !taken && !(takesEvents && fitness.wasJustRelieved())), () -> {
-fitness.relieved();
-LOG.info("This node cannot serve ledger {} well, and offers its lead to {}", shard.id(), node);
-});
-earlierIsWilling = earlierIsWilling.thenCombine(willing, Boolean::logicalOr);
-}
+        for (String node : fitness.heirsInTurn(shard)) {
+            CompletableFuture<Boolean> willing = takesEvents
+                    ? fitness.canRelieve(node, shard, lastIndex)
+                    : fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO);
+            offerLead(
+                    node,
+                    willing.thenCombine(
+                            earlierIsWilling,
+                            (yes, taken) -> yes && !taken && !(takesEvents && fitness.wasJustRelieved())),
+                    () -> {
+                        fitness.relieved();
+                        LOG.info("This node cannot serve ledger {} well, and offers its lead to {}", shard.id(), node);
+                    });
+            earlierIsWilling = earlierIsWilling.thenCombine(willing, Boolean::logicalOr);
+        }
     }
 
     /** For a leader that is under maintenance, or leaves. It is not too slow, so it needs no rest before it leads again. */

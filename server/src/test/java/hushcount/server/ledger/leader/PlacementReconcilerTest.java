@@ -78,17 +78,18 @@ class PlacementReconcilerTest {
     }
 
     @Test
-void aNodeThatTakesNoEventsSharesItsLeadsOut() throws InterruptedException {
-node("d", 0);
-LedgerShard shard = SHARD.with(Placement.on(List.of("a", "c", "d")));
-new PlacementReconciler(clock, replica(0), a).seekRelief(shard, false);
-new PlacementReconciler(clock, replica(0), a).seekRelief(shard, false);
+    void aNodeThatTakesNoEventsSharesItsLeadsOut() throws InterruptedException {
+        node("d", 0);
+        LedgerShard shard = SHARD.with(Placement.on(List.of("a", "c", "d")));
+        new PlacementReconciler(clock, replica(0), a).seekRelief(shard, false);
+        new PlacementReconciler(clock, replica(0), a).seekRelief(shard, false);
 
-assertThat(List.of(commands.take(), commands.take())).containsExactlyInAnyOrder("transferLeadership c", "transferLeadership d");
-}
+        assertThat(List.of(commands.take(), commands.take()))
+                .containsExactlyInAnyOrder("transferLeadership c", "transferLeadership d");
+    }
 
-@Test
-void aNodeTakesOneLeadAtATime() {
+    @Test
+    void aNodeTakesOneLeadAtATime() {
         var other = new LedgerShard(2, HashRange.ALL, Placement.on(NODES), 0, 0, null);
         assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();
         assertThat(b.canRelieve("c", other, 100).join()).isFalse();
