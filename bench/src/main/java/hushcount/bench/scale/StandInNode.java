@@ -142,7 +142,7 @@ final class StandInNode implements AutoCloseable {
                 next,
                 digests(shard + 1, next, over),
                 digests(0, next, over),
-                Collections.nCopies(Math.max(0, over + 1 - next), 0L),
+                Collections.nCopies(Math.max(0, over + 1 - next), view.progress().salting().seedOf(next)),
                 view.progress().firstUnagreedMinute() - 1,
                 true,
                 DayRuns.NONE,

@@ -92,7 +92,7 @@ public record NodeReport(
      *     digest differs from a published one reports none.
      * @param histories for the same minutes, a hash of the ledgers' chain heads. It is the same for every counter shard,
      *     so no release mixes two histories of one ledger.
-     * @param sums for the same minutes, the sum of the rows that it counted
+     * @param sums for the same minutes, the sum of the rows that it counted, plus the controller's seed that it used
      * @param durableMinute a restart would resume after this minute
      * @param current it matches the view's publication
      * @param lackedDays the retained closed days that it does not hold, apart from those that were given up

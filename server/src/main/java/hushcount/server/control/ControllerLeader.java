@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.salt.SaltGuard;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -80,6 +81,7 @@ final class ControllerLeader {
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
     private final WitnessedLog log;
+    private final SaltGuard salts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
@@ -98,6 +100,7 @@ final class ControllerLeader {
         knownKeys = new KnownKeysPlanner(env, office.drafter());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
+        salts = new SaltGuard(env, office.peers());
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
     }
 
@@ -127,7 +130,7 @@ final class ControllerLeader {
         } else if (lagMillis(now) < 0 && now.isPresent()) {
             punctuality.noteOnTime(steadyMillis());
         }
-        log.commit(Calendar.agree(state(), nodeReports));
+        agree();
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
@@ -144,6 +147,21 @@ final class ControllerLeader {
         if (lagMillis(now) < 0) {
             standDownIfUnderMaintenance();
         }
+    }
+
+    private void agree() throws ExecutionException, InterruptedException, TimeoutException {
+        Optional<ControllerState> agreeing = Calendar.agree(state(), nodeReports);
+        if (agreeing.isPresent()) {
+            log.commit(Optional.of(salts.admit(state(), agreeing.get())));
+        } else if (hasHeardAllThatRun()) {
+            log.commit(salts.review(state()));
+        }
+    }
+
+    /** A node that is a version ahead shows a rollback, which logging anything before its first report would hide. */
+    private boolean hasHeardAllThatRun() {
+        return state().topology().roster().nodes().stream()
+                .allMatch(node -> nodeReports.up(node.id()) || nodeReports.isSilent(node.id()));
     }
 
     /** The controller's members take turns, since any of them may be behind. */

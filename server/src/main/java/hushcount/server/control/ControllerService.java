@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.salt.SaltKeeper;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -75,6 +76,7 @@ public final class ControllerService implements AutoCloseable {
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
+    private final SaltKeeper saltKeeper;
     private final Worker worker;
     private volatile @Nullable Replica replica;
     private @Nullable ControllerLeader leadership;
@@ -113,11 +115,13 @@ public final class ControllerService implements AutoCloseable {
                         .orElse(null));
         copies = new CopiedFolders(peers, raft);
         offers = new RosterOffers(env, rosters, founding.genesis());
+        saltKeeper = new SaltKeeper(env);
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.register(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
+        peers.register(PeerMethod.CLAIM_SALT, request -> CompletableFuture.completedFuture(Json.write(saltKeeper.answer(Json.read(request, SaltKeeper.Request.class)))));
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
@@ -282,6 +286,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private Duration step() throws IOException, InterruptedException {
+        saltKeeper.watchClock();
         followRoster();
         stored.review(rosters.current().version());
         warnIfStuck();

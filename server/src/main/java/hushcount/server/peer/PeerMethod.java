@@ -70,6 +70,8 @@ public final class PeerMethod {
     /** A day's last publication, answered with the origin that its archive records. */
     public static final int DAY_ORIGIN = 58;
 
+    /** To any node of the controller: minutes for which a salt is to be used, answered with whether they are still free. */
+    public static final int CLAIM_SALT = 68;
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */
     public static final int VOUCH = 69;
     /** To the controller's leader: some nodes' heartbeats, answered with its term. */

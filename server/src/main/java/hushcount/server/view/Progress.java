@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostThroughMinute if this is after {@code published}, later releases once existed and were lost in a rollback
  * @param holds why no day that has a plan may go on; none in stored format 1
  * @param agreed the next publication, which counters may save and no reader sees until they have; null while there is none
+ * @param salting none in stored formats 1 to 3
  */
 public record Progress(
         @Nullable Publication published,
@@ -24,7 +25,8 @@ public record Progress(
         long testClockMillis,
         int lostThroughMinute,
         List<Hold> holds,
-        @Nullable Publication agreed) {
+        @Nullable Publication agreed,
+        Salting salting) {
     public static final String UNCLAIMED_REASON =
             "This cluster has not been restored, nor told that this is its first start, so its tokens may be revoked ones.";
 
@@ -50,6 +52,7 @@ public record Progress(
     }
 
     public Progress {
+        salting = Objects.requireNonNullElse(salting, Salting.NONE);
         holds = Objects.requireNonNullElse(holds, List.of());
     }
 
@@ -59,7 +62,7 @@ public record Progress(
             int durableMinute,
             long testClockMillis,
             int lostThroughMinute) {
-        this(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, List.of(), null);
+        this(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, List.of(), null, Salting.NONE);
     }
 
     /** A counter's log takes nothing back, so the ledgers' history before this minute must stand. */
@@ -73,7 +76,7 @@ public record Progress(
     }
 
     public Progress withAgreed(Publication next) {
-        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, holds, next);
+        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, holds, next, salting);
     }
 
     /** The budget cannot be guaranteed: ledgers must take no events until the operator has acted. */
@@ -115,7 +118,12 @@ public record Progress(
     }
 
     public Progress withTestClock(long millis) {
-        return new Progress(published, nextMinute, durableMinute, millis, lostThroughMinute, holds, agreed);
+        return new Progress(published, nextMinute, durableMinute, millis, lostThroughMinute, holds, agreed, salting);
+    }
+
+    public Progress with(Salting changed) {
+        return new Progress(
+                published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, holds, agreed, changed);
     }
 
     public Progress with(Hold hold) {
@@ -128,7 +136,7 @@ public record Progress(
 
     private Progress withHolds(Stream<Hold> changed) {
         return new Progress(
-                published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList(), agreed);
+                published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList(), agreed, salting);
     }
 
     private int publishedMinute() {

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.salt.SaltKeeper;
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -348,7 +349,9 @@ class ControllerLeaderTest implements Peers {
 
     private void report() throws Exception {
         paper.state = replica.machine.state();
-        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
+        Progress progress = paper.state.progress();
+        long seed = progress.salting().seedOf(progress.nextMinute());
+        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, seed)));
         leadership.step(NODES.stream()
                 .map(node ->
                         new Heartbeat(paper.nodeReports.report(node).orElseThrow(), 0, paper.state.version(), 0, 0))
@@ -376,6 +379,9 @@ class ControllerLeaderTest implements Peers {
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+        if (method == PeerMethod.CLAIM_SALT) {
+            return CompletableFuture.completedFuture(Json.write(new SaltKeeper.Answer(NODES.indexOf(node), true)));
+        }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);
         if (asked.minute() > 0) {

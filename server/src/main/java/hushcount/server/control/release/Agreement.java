@@ -23,7 +23,7 @@ public final class Agreement {
 
     /**
      * The furthest minute of the open day up to which every shard has agreeing copies, all from one ledger history, that
-     * have counted just the rows that the ledgers made.
+     * have counted just the rows that the ledgers made, and closed each minute under its present seed.
      */
     static Optional<Publication> next(ControllerState state, NodeReports nodeReports) {
         int first = state.progress().nextMinute();
@@ -36,7 +36,7 @@ public final class Agreement {
                     || mixHistories(claims)
                     || !new LedgerSums(state.topology(), nodeReports)
                             .of(minute)
-                            .equals(OptionalLong.of(sumOf(claims)))) {
+                            .equals(OptionalLong.of(sumOfRows(claims, state.progress().salting().seedOf(minute))))) {
                 break;
             }
             furthest = Optional.of(
@@ -74,8 +74,9 @@ public final class Agreement {
         return claims.stream().map(Claim::history).distinct().count() > 1;
     }
 
-    private static long sumOf(List<Claim> claims) {
-        return claims.stream().mapToLong(Claim::sum).sum();
+    /** Each shard's sum includes the seed that it used, so it is far off if that has been replaced. */
+    private static long sumOfRows(List<Claim> claims, long seed) {
+        return claims.stream().mapToLong(claim -> claim.sum() - seed).sum();
     }
 
     /** Two copies must agree, unless the cluster has one node. */

@@ -147,7 +147,7 @@ public final class Calendar {
                     publication.minute() + 1,
                     Agreement.durableMinute(state, nodeReports),
                     old.testClockMillis(),
-                    old.lostThroughMinute()));
+                    old.lostThroughMinute()).with(old.salting()));
             if (publication.minute() == Minutes.lastOf(day)) {
                 return Retention.expire(closeThrough(next, day));
             }
@@ -176,7 +176,8 @@ public final class Calendar {
                 clock,
                 lostThrough,
                 old.without(Progress.Hold.UNBEGUN).holds(),
-                old.agreed());
+                old.agreed(),
+                old.salting());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + View.ROLLBACK_LEAP;
         Topology lost = state.topology();
@@ -269,7 +270,7 @@ public final class Calendar {
                         minute,
                         minute - 1,
                         progress.testClockMillis(),
-                        progress.copied() ? minute - 1 : progress.lostThroughMinute()))
+                        progress.copied() ? minute - 1 : progress.lostThroughMinute()).with(progress.salting()))
                 .with(state.policy().withNextLedgerId(firstId + ledgers.size()));
     }
 

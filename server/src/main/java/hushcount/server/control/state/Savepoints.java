@@ -106,6 +106,7 @@ public record Savepoints(
                         old.testClockMillis(),
                         old.accountedMinute(),
                         old.holds(),
-                        null));
+                        null,
+                        old.salting()));
     }
 }

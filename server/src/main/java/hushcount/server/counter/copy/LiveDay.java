@@ -134,8 +134,8 @@ final class LiveDay implements AutoCloseable {
                 .orElse(Match.UNKNOWN);
     }
 
-    /** The last minute that is both closed here and agreed. */
+    /** The last minute that is agreed, and was closed here under its seed. */
     private int releasedMinute(View view) {
-        return Math.min(lastSavableMinute(view), get(DayTally::closedMinute));
+        return Math.min(lastSavableMinute(view), get(_ -> tally.lastMinuteUnder(view.progress().salting())));
     }
 }

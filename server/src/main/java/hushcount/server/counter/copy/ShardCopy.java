@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.server.view.Salting;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -131,7 +132,7 @@ public final class ShardCopy {
     public synchronized boolean advance(View view, long mostUnsavedBytes) {
         int before = closedMinute();
         guarded(view, () -> {
-            while (ordered == null && follow(view) && ordered == null) {
+            while (ordered == null && follow(view) && ordered == null && followSeeds(view)) {
                 giveKnownKeys(view);
                 closeMinutes(view, mostUnsavedBytes);
                 if (!compare(view)) {
@@ -296,6 +297,17 @@ public final class ShardCopy {
                 start = null;
             });
         }
+    }
+
+    /** Returns false if minutes must be closed again. A halted controller may have lost the seed of one that was published. */
+    private boolean followSeeds(View view) {
+        LiveDay day = Objects.requireNonNull(counting);
+        Salting salting = view.progress().salting();
+        day.change(tally -> tally.follow(salting));
+        if (!view.progress().halted() && day.get(tally -> tally.lastMinuteUnder(salting) < tally.closedMinute())) {
+            ordered = Remedy.RELOAD;
+        }
+        return ordered == null;
     }
 
     private void giveKnownKeys(View view) {

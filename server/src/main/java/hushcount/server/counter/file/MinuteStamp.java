@@ -5,6 +5,6 @@ package hushcount.server.counter.file;
  *
  * @param history a hash of the ledgers' chain heads
  * @param digest covers the shard's day up to this minute
- * @param seed of the minute's salt: the sum of the tags with which the ledgers sealed it
+ * @param seed of the minute's salt: the controller's, plus any tags with which the ledgers sealed it
  */
 public record MinuteStamp(long history, long digest, long seed) {}

@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.view.Salting;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.noise.Salts;
@@ -47,8 +48,11 @@ public final class DayTally implements AutoCloseable {
     private final OpenMinute open;
     private final Streams streams;
     private final MinuteStamp[] stamps = new MinuteStamp[Minutes.PER_DAY];
-    /** Of each minute's rows, for the controller to hold against the ledgers'. Only published minutes are saved, without it. */
+    /** Of each minute's rows and seed, for the controller to check. Only published minutes are saved, without it. */
     private final long[] rowSums = new long[Minutes.PER_DAY];
+
+    /** The controller's, under which each unsaved minute was closed. */
+    private final long[] seeds = new long[Minutes.PER_DAY];
 
     private final List<Unsaved> unsaved = new ArrayList<>();
     private final RunBuffers buffers;
@@ -58,6 +62,7 @@ public final class DayTally implements AutoCloseable {
     private byte[] savedPosition;
     private long unsavedBytes;
     private boolean freed;
+    private Salting salting = Salting.NONE;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Unsaved(List<Section> sections, int keyCount, byte[] position) {
@@ -176,6 +181,20 @@ public final class DayTally implements AutoCloseable {
         open.addKnownKeys(known);
     }
 
+    /** Gives the controller's seeds, for the minutes that close from now on. */
+    public void follow(Salting newest) {
+        salting = newest;
+    }
+
+    /** The last closed minute before any that was closed under another seed than these. */
+    public int lastMinuteUnder(Salting present) {
+        int last = savedMinute();
+        while (last < closedMinute() && seeds[last + 1 - midnight] == present.seedOf(last + 1)) {
+            last++;
+        }
+        return last;
+    }
+
     /** Closes the open minute if every ledger has sealed it. */
     public boolean closeMinute() {
         int minute = open.minute();
@@ -186,6 +205,9 @@ public final class DayTally implements AutoCloseable {
         }
         writeRun();
         byte[] position = streams.position();
+        seeds[minute] = salting.seedOf(midnight + minute);
+        rowSums[minute] += seeds[minute];
+        open.addSeed(seeds[minute]);
         OpenMinute.Changes changes = open.close(buffers::spill);
         NewestMinute unwritten = changes.unwritten();
         List<Section> added = changes.sections();

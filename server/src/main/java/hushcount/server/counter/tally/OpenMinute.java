@@ -37,7 +37,7 @@ final class OpenMinute {
     private final long highestFloor;
 
     private int minute;
-    /** Of the closed minutes. Bars are set as if the last one went on, which it does until a ledger has another leader. */
+    /** Of the closed minutes. Bars are set as if the last one went on, which it does until the controller draws a new seed. */
     private Salts salts;
 
     private long seed;
@@ -109,6 +109,11 @@ final class OpenMinute {
             count(rows);
         }
         candidates.setNewBars();
+    }
+
+    /** Adds the controller's seed to the tags, which only seals of stored format 3 have. */
+    void addSeed(long drawn) {
+        seed += drawn;
     }
 
     /** Ends this minute, and opens the next. Its run must be written and cleared before that takes rows or ends. */
