@@ -24,9 +24,6 @@ public interface RaftHost extends AutoCloseable {
      */
     void seed(long groupId, Path prepared) throws IOException;
 
-    /** Whether a sound seed or a later state of the group is durable here, so that seeding would add nothing. Reads it through. */
-    boolean isSeeded(long groupId) throws IOException;
-
     /**
      * Notes durably that this node has never taken part in a group, and so can have forgotten no promise in it. Its first start
      * then needs no answers from the others, and a majority is enough to begin.
@@ -47,6 +44,16 @@ public interface RaftHost extends AutoCloseable {
 
     /** Destroys earlier days' keys in every log and snapshot here, whether its replica runs or not. See {@link ErasableEntries}. */
     void destroyKeysBefore(int day) throws IOException;
+
+    /** Whether the rewriter wants a group's files, whether its replica runs or not. A host that cannot rewrite says no. */
+    default boolean needsRewrite(long groupId, LogRewriter rewriter) throws IOException {
+        return false;
+    }
+
+    /** For a group that {@linkplain #needsRewrite needs it}. The caller must keep the group closed until this returns. */
+    default void rewrite(long groupId, LogRewriter rewriter) throws IOException {
+        throw new UnsupportedOperationException("this host rewrites no logs");
+    }
 
     /** The groups that have files here, open or not. */
     Set<Long> storedGroups() throws IOException;
