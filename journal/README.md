@@ -8,6 +8,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Part | File | Records |
 |---|---|---|
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
+| | [salts.md](salts.md) | Fresh noise after an unseen rollback, without a salt for each election |
 | | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |
 | | [delayed-periods.md](delayed-periods.md) | Telling a late feed from a rise, within the budget |
 | | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |

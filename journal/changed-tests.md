@@ -457,3 +457,11 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
 | `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
 | `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |
+
+## The controller's seeds
+
+| Test | Change | Why |
+|---|---|---|
+| `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts` (R29, expected to fail) | Replaced by `SaltsUnderFaultsTest` | It asked for cheap values under 1,440 salts, which would change published bits. The fix is that changes of leaders make no salts. |
+| `ProposerTest`, two tests of a leader's tag | Replaced by `SaltGuardTest`'s tests of a rollback and of images of memory | Leaders draw no tags. |
+| `ControllerLeaderTest` | Its set-up sends one more report, and its counters report the seed | A new cluster draws a seed before it agrees on a minute. No assertion changed. |

@@ -57,7 +57,7 @@ final class LoneLedger implements AutoCloseable {
     /** Moves the shard's time on, judges the events, and returns the chunks that the counters would get. */
     List<Chunk> judge(DayRules rules, long timeMillis, List<EventBatch> batches) throws IOException {
         List<Chunk> chunks = new ArrayList<>();
-        judging.submit(new Request(List.of(rules), timeMillis, 0, 0, batches, UNREAD));
+        judging.submit(new Request(List.of(rules), timeMillis, 0, batches, UNREAD));
         for (host.runTasks(); !proposed.isEmpty(); host.runTasks()) {
             JudgedEntry entry = JudgedEntry.decode(proposed.remove());
             Committed.Outcome outcome = committed.apply(entry).orElseThrow();

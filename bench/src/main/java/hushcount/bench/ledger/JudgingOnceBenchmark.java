@@ -138,7 +138,7 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
                     GeneratedDay.write(generated[event], id, millis, fields, batch);
                     losses.offer(generated[event], id, minute);
                 }
-                copies.submit(new Request(news, millis, 0, 1, List.of(batch.finish()), this), losses::read);
+                copies.submit(new Request(news, millis, 0, List.of(batch.finish()), this), losses::read);
                 news = List.of();
             }
             mostMemoryBytes = Math.max(mostMemoryBytes, copies.leader.judging.slotBytes());

@@ -56,7 +56,7 @@ final class StoredCluster {
         return withFixedSalts(folder);
     }
 
-    /** New leaders draw a new salt, so the next release is the same in every run only if that draw is. */
+    /** A restarted controller draws a new salt, so the next release is the same in every run only if that draw is. */
     static LocalCluster.Builder withFixedSalts(Path folder) {
         return LocalCluster.builder(folder).javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption());
     }

@@ -91,15 +91,6 @@ class SaltedNoiseTest {
     }
 
     @Test
-    @KnownBug(ids = "R29", shownBy = "the Gaussians of one value")
-    void aValueTakesLittleMoreWorkOnADayOfManySalts() {
-        AtomicInteger gaussians = new AtomicInteger();
-        TreeNoise.Source counting = (_, _) -> Math.signum((double) gaussians.incrementAndGet());
-        new SaltedNoise(SHARES).derive(counting, salts(1, MINUTES), MINUTES - 1, MINUTES - 1, new double[MINUTES]);
-        assertThat(gaussians.get()).as("the Gaussians of one value").isLessThan(10 * Tree.LEVELS);
-    }
-
-    @Test
     void aDayThatAnEarlierReleasePlannedIgnoresSalts() {
         Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY, CALIBRATION, Fixtures.SECRET, null, null));
         long[] plain = Fixtures.noise(publisher, KEY);

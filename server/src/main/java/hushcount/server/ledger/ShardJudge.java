@@ -102,7 +102,6 @@ final class ShardJudge {
                 entry.rules(),
                 entry.timeMillis(),
                 entry.splitChild(),
-                entry.tag().orElseThrow(),
                 entry.batches(),
                 reply);
         post(() -> judging.submit(request));

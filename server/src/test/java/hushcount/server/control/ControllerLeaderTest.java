@@ -84,6 +84,8 @@ class ControllerLeaderTest implements Peers {
         }
         replica.machine.apply(0, ControllerMachine.encode(Change.between(null, paper.state, null)));
         restart();
+        // The first report only makes the leader draw a seed.
+        report();
         moments.clear();
     }
 

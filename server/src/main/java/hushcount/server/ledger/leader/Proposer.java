@@ -13,7 +13,6 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Verdicts;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -79,14 +78,6 @@ public final class Proposer {
     private final Pace pace;
     private final AtomicInteger inFlight = new AtomicInteger();
     private volatile boolean sealing;
-    /**
-     * Whether the next entry needs a new tag. One tag must never seal a minute in two histories, so it is kept only in memory,
-     * and only while this replica leads and applies all that it proposes.
-     */
-    private volatile boolean tagIsSpent = true;
-
-    private long tag;
-    private long ledAtMillis;
     /** When it was last idle, or gave a verdict promptly. */
     private volatile long easeNanos;
 
@@ -120,7 +111,6 @@ public final class Proposer {
     /** Proposes what is due, and returns the nanoseconds until more is. */
     public long lead(Standing committed, Orders orders) {
         long now = env.nanoTime();
-        spendTagAfterGap();
         answerAll(backlog.takeArrivedBefore(now - PATIENCE_NANOS), BUSY);
         if (backlog.bytes() == 0 && inFlight.get() == 0) {
             easeNanos = now;
@@ -158,7 +148,6 @@ public final class Proposer {
 
     /** Turns away what waits, when the replica does not lead or must log nothing. */
     public void standBy() {
-        tagIsSpent = true;
         easeNanos = env.nanoTime();
         if (backlog.bytes() > 0) {
             answerAll(backlog.take(Backlog.MOST_BYTES * 2), replica.isLeader() ? BUSY : notLeader());
@@ -193,33 +182,12 @@ public final class Proposer {
                 : waiting > 0 && inFlight.get() == 0 && pace.untilNext(now) <= 0;
     }
 
-    /** A machine that resumes from an image of its memory has the tag of a history that went on. Only its clock can show that. */
-    private void spendTagAfterGap() {
-        long wallMillis = env.currentTimeMillis();
-        if (Math.abs(wallMillis - ledAtMillis) > LONGEST_GAP_MILLIS) {
-            tagIsSpent = true;
-        }
-        ledAtMillis = wallMillis;
-    }
-
-    private Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
-        if (tagIsSpent) {
-            tagIsSpent = false;
-            tag = env.secureRandom().nextLong();
-        }
-        return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, OptionalLong.of(tag));
-    }
-
-    private CompletableFuture<List<Verdicts>> propose(Entry entry) {
-        return log.add(entry).whenComplete((_, failure) -> {
-            if (failure != null) {
-                tagIsSpent = true;
-            }
-        });
+    private static Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
+        return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, Entry.NO_SALT);
     }
 
     private void seal(Entry entry) {
-        CompletableFuture<List<Verdicts>> applied = propose(entry);
+        CompletableFuture<List<Verdicts>> applied = log.add(entry);
         sealing = true;
         var _ = applied.whenComplete((_, failure) -> {
             sealing = false;
@@ -230,7 +198,7 @@ public final class Proposer {
     }
 
     private void send(Entry entry, List<Part> parts, Supplier<CompletableFuture<Boolean>> timeInDoubt) {
-        CompletableFuture<List<Verdicts>> applied = propose(entry);
+        CompletableFuture<List<Verdicts>> applied = log.add(entry);
         inFlight.incrementAndGet();
         CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
                     inFlight.decrementAndGet();

@@ -13,13 +13,12 @@ import java.util.List;
  * @param rules days that the shard may not know yet; the first rules given for a day stand
  * @param timeMillis a time in a later minute seals all minutes before it
  * @param splitChild if not 0 and the entry seals, the shard that takes over the upper half of the range
- * @param tag the leader's random number, which goes into the noise of the minutes that the entry seals
  * @param firstKeptDay the leader has erased earlier days by its clock, so their events are late whatever the logged time is
  */
-public record Advance(List<DayRules> rules, long timeMillis, int splitChild, long tag, int firstKeptDay) {
+public record Advance(List<DayRules> rules, long timeMillis, int splitChild, int firstKeptDay) {
     /** Leaves the time and the rules as they are. */
     static Advance none(int firstKeptDay) {
-        return new Advance(List.of(), 0, 0, 0, firstKeptDay);
+        return new Advance(List.of(), 0, 0, firstKeptDay);
     }
 
     Standing from(Standing before) {
@@ -32,10 +31,10 @@ public record Advance(List<DayRules> rules, long timeMillis, int splitChild, lon
 
     void writeTo(ByteWriter out) {
         DayRules.writeAll(rules, out);
-        out.writeLong(timeMillis).writeVarint(splitChild).writeLong(tag).writeVarint(firstKeptDay);
+        out.writeLong(timeMillis).writeVarint(splitChild).writeVarint(firstKeptDay);
     }
 
     static Advance readFrom(ByteReader in) {
-        return new Advance(DayRules.readAll(in), in.readLong(), in.readVarint(), in.readLong(), in.readVarint());
+        return new Advance(DayRules.readAll(in), in.readLong(), in.readVarint(), in.readVarint());
     }
 }

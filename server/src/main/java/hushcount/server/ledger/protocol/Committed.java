@@ -1,5 +1,6 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.server.ledger.state.Entry;
 import hushcount.privacy.Calibration;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Reading;
@@ -16,7 +17,6 @@ import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +140,7 @@ public final class Committed {
         Standing before = standing;
         standing = advance.from(before);
         int child = standing.children().equals(before.children()) ? 0 : advance.splitChild();
-        outflow.advance(before, standing, child, OptionalLong.of(advance.tag()));
+        outflow.advance(before, standing, child, Entry.NO_SALT);
         if (child == 0) {
             return null;
         }

@@ -39,7 +39,6 @@ public final class Judging {
     /** The newest opening that this copy has proposed. It may still be applied, so the next must be later. */
     private Position lastOpening = Position.START;
 
-    private long tagOfEpoch;
     private boolean isOpening;
     private @Nullable Epoch epoch;
     private @Nullable Round round;
@@ -163,7 +162,6 @@ public final class Judging {
     private void openEpoch() {
         Position committed = recent.newest().position;
         lastOpening = (committed.isAfter(lastOpening) ? committed : lastOpening).nextEpoch((int) host.randomLong());
-        tagOfEpoch = drawTag();
         isOpening = true;
         host.propose(lastOpening, new JudgedEntry(lastOpening, Advance.none(0), List.of(), List.of()).encode());
     }
@@ -285,15 +283,8 @@ public final class Judging {
         return true;
     }
 
-    /** Tests that need the same noise in every run know this method by its name. */
-    private long drawTag() {
-        return host.randomLong();
-    }
-
-    /** One tag must never seal a minute in two histories, not even by a request that was on its way while the epoch changed. */
     private Advance advanceOf(Request request) {
-        long tag = request.tag() ^ tagOfEpoch;
-        return new Advance(request.rules(), request.timeMillis(), request.splitChild(), tag, firstKeptDay);
+        return new Advance(request.rules(), request.timeMillis(), request.splitChild(), firstKeptDay);
     }
 
     /** Today has slots, and so has tomorrow once an early event could count in it. */

@@ -6,12 +6,12 @@ import hushcount.wire.Verdicts;
 import java.util.List;
 
 /**
- * What a leader is asked to log: rules, a time, a split and a tag as in {@link Advance}, and then events.
+ * What a leader is asked to log: rules, a time and a split as in {@link Advance}, and then events.
  *
  * @param batches already validated. A request without any, such as a seal, passes earlier ones that wait for their slots.
  */
 public record Request(
-        List<DayRules> rules, long timeMillis, int splitChild, long tag, List<EventBatch> batches, Reply reply) {
+        List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches, Reply reply) {
     /** Gets exactly one call, on the judging thread. */
     public interface Reply {
         /**

@@ -15,9 +15,12 @@ import java.util.OptionalLong;
  * @param rules days that the shard may not know yet; the first rules given for a day stand
  * @param splitChild if not 0 and this entry seals, the shard that takes over the upper half of the range
  * @param batches already validated
- * @param tag the leader's random number, which goes into the noise of the minutes that this entry seals. Stored formats 1 and 2 have none.
+ * @param tag in stored format 3, the leader's random number, which goes into the noise of the minutes that this entry seals. Formats 1 and 2 have none.
  */
 public record Entry(List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches, OptionalLong tag) {
+    /** The tag of every new entry, since the controller now draws the seeds. */
+    public static final OptionalLong NO_SALT = OptionalLong.of(0);
+
     private static final int UNTAGGED = 1;
     private static final int TAGGED = 2;
 

@@ -1,5 +1,6 @@
 package hushcount.server.control.release;
 
+import hushcount.server.view.Salting;
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +91,18 @@ class CalendarTest {
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard == 0 ? 11 : 0)));
         assertThat(publish()).isFalse();
         assertThat(withheld().reason()).contains("do not add up");
+    }
+
+    @Test
+    void stopsAtAMinuteThatOneShardHasClosedUnderAnOlderSeed() {
+        Salting salting = Salting.NONE.after(new Salting.Draw(FIRST_MINUTE, 77), Salting.NONE.custody(), 0);
+        cluster.state = cluster.state.with(cluster.state.progress().with(salting));
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard == 1 ? 76 : 77)));
+        assertThat(publish()).isFalse();
+
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, 77)));
+        assertThat(publish()).isTrue();
+        assertThat(cluster.state.progress().salting()).isEqualTo(salting);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hushcount.server.control.salt;
 
+import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -37,9 +38,11 @@ class SaltGuardTest implements Peers {
     private final Environment env = (Environment) Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Environment.class},
-            (_, method, arguments) -> method.getName().equals("currentTimeMillis")
-                    ? wallMillis
-                    : method.invoke(Environment.SYSTEM, arguments));
+            (proxy, method, arguments) -> switch (method.getName()) {
+                case "currentTimeMillis" -> wallMillis;
+                case "await" -> InvocationHandler.invokeDefault(proxy, method, arguments);
+                default -> method.invoke(Environment.SYSTEM, arguments);
+            });
 
     private ControllerState state = new PaperCluster(5, 1).state;
     private final List<String> nodes = state.topology().roster().controller().members();

@@ -39,10 +39,9 @@ class ProposerTest {
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
-    private long wallMillis = T0;
     private final Replica replica = replicaThatNeverCommits();
     private final Proposer proposer = new Proposer(
-            withStagedWallClock(),
+            Environment.SYSTEM,
             replica,
             entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
             () -> {});
@@ -111,34 +110,6 @@ class ProposerTest {
                         entries.getFirst().tag()));
     }
 
-    /** Two random tags are equal with a chance of 2⁻⁶⁴. */
-    @Test
-    void aTagLastsOnlyWhileTheLeaderAppliesAllThatItProposes() {
-        lead(T0 + Minutes.MILLIS);
-        answers.getLast().complete(new byte[0]);
-        lead(T0 + 2 * Minutes.MILLIS);
-        answers.getLast().completeExceptionally(new NotLeaderException(1, Optional.of("b")));
-        lead(T0 + 2 * Minutes.MILLIS);
-        answers.getLast().complete(new byte[0]);
-        proposer.standBy();
-        lead(T0 + 3 * Minutes.MILLIS);
-
-        List<Long> tags =
-                entries.stream().map(entry -> entry.tag().orElseThrow()).toList();
-        assertThat(tags.get(1)).isEqualTo(tags.get(0));
-        assertThat(tags.subList(1, 4)).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void aLeaderThatResumesFromAnImageOfItsMemoryDrawsANewTag() {
-        lead(T0 + Minutes.MILLIS);
-        answers.getLast().complete(new byte[0]);
-        wallMillis += 10 * Minutes.MILLIS;
-        lead(T0 + 2 * Minutes.MILLIS);
-
-        assertThat(entries).map(Entry::tag).hasSize(2).doesNotHaveDuplicates();
-    }
-
     @Test
     void oneListenersFloodLeavesRoomForEveryoneElse() {
         Backlog backlog = new Backlog();
@@ -181,15 +152,6 @@ class ProposerTest {
         assertThat(pace.untilNext(Pace.GAP_NANOS)).isEqualTo(Pace.GAP_NANOS);
         pace.sent(2 * Pace.GAP_NANOS, 1, Pace.GAP_NANOS);
         assertThat(pace.untilNext(2 * Pace.GAP_NANOS)).isNegative();
-    }
-
-    private Environment withStagedWallClock() {
-        return (Environment) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Environment.class},
-                (_, method, arguments) -> method.getName().equals("currentTimeMillis")
-                        ? wallMillis
-                        : method.invoke(Environment.SYSTEM, arguments));
     }
 
     private void lead(long timeMillis) {

@@ -289,7 +289,7 @@ class JudgingSimulation implements AutoCloseable {
         List<DayRules> news = workload.rules().stream()
                 .filter(rules -> to.committed.standing().rulesOf(rules.day()).isEmpty())
                 .toList();
-        var request = new Request(news, timeMillis, splitChild, random.nextLong(), batches, reply);
+        var request = new Request(news, timeMillis, splitChild, batches, reply);
         Judging present = to.judging;
         to.mailbox.add(() -> present.submit(request));
     }

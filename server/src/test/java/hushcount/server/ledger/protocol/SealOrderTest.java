@@ -74,7 +74,7 @@ class SealOrderTest implements Request.Reply {
 
     private void submit(long timeMillis, EventBatch... batches) {
         var rules = List.of(Fixtures.rules(DAY, new Caps(100, 2, 0)));
-        leader.judging.submit(new Request(rules, timeMillis, 0, 1, List.of(batches), this));
+        leader.judging.submit(new Request(rules, timeMillis, 0, List.of(batches), this));
     }
 
     private void run(boolean diskAnswers) {
