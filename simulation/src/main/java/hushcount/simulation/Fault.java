@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -299,6 +300,24 @@ public enum Fault {
         @Override
         void strike(Stage stage) throws InterruptedException {
             Ordeal.of(stage.world().scenario.seed()).strike(stage);
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
+        }
+    },
+    /** Each node stays dead for a release, and the cluster is whole again before the next one dies. No seed draws it. */
+    KILL_EACH_IN_TURN {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            for (SimulatedNode node : stage.all()) {
+                stage.cluster().settle();
+                stage.world().sleep(Duration.ofSeconds(5));
+                node.kill();
+                stage.awaitPublished(Minutes.of(stage.time().mostMillis()));
+                node.start();
+            }
         }
 
         @Override

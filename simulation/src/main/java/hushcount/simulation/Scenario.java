@@ -52,7 +52,7 @@ public record Scenario(
 
     /** Growth is listed twice, since hardly anything else splits a ledger. */
     private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
-            .filter(fault -> fault != Fault.ORDEAL)
+            .filter(fault -> fault != Fault.ORDEAL && fault != Fault.KILL_EACH_IN_TURN)
             .toList();
 
     /** A small cluster with a hard life. Most pass a midnight. */

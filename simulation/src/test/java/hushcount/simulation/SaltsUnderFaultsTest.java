@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SaltsUnderFaultsTest {
-    /** Each stop moves leads, and some the controller's. Mishaps beside them might cost most keepers at once, which allows one more salt. */
+    /** Every ledger and the controller lose their leaders, and none of the first keepers is left. */
     @Test
     void changesOfLeadersAddNoSalts() {
         Instant noon = Instant.parse("2027-03-01T12:00:00Z");
-        var stops = Collections.nCopies(8, Fault.STOP);
+        var kills = List.of(Fault.KILL_EACH_IN_TURN);
         var scenario =
-                new Scenario(1, 5, 2, true, noon, "", 4L << 30, 1 << 15, 1, 5, Duration.ofSeconds(80), stops, null, null);
+                new Scenario(1, 3, 2, true, noon, "", 4L << 30, 1 << 15, 1, 5, Duration.ofSeconds(5), kills, null, null);
 
         Outcome outcome = Simulation.run(scenario, _ -> {});
 
         assertThat(outcome.violations()).isEmpty();
-        assertThat(outcome.mostSalts()).isBetween(1, 2);
+        assertThat(outcome.mostSalts()).isOne();
     }
 }
