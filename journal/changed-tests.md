@@ -466,3 +466,10 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts` (R29, expected to fail) | Replaced by `SaltsUnderFaultsTest` | It asked for cheap values under 1,440 salts, which would change published bits. The fix is that changes of leaders make no salts. |
 | `ProposerTest`, two tests of a leader's tag | Replaced by `SaltGuardTest`'s tests of a rollback and of images of memory | Leaders draw no tags. |
 | `ControllerLeaderTest` | Its set-up sends one more report, and its counters report the seed | A new cluster draws a seed before it agrees on a minute. No assertion changed. |
+
+## Rollups from the catalogue
+
+| Test | Change | Why |
+|---|---|---|
+| `OfflineIT.aStrayEventLeavesNoTraceOfItsDay` | Every day has known keys, where the first had none. | `replay` now stores the catalogue before the first day's plan is frozen. |
+| `ScopeTest`, the names of a scope | The message also lists `album_id` and `artist_id`. | They are new columns. |

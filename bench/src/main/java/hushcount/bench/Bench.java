@@ -2,6 +2,7 @@ package hushcount.bench;
 
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
+import hushcount.bench.accuracy.QuestionsBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
+            QuestionsBenchmark.class,
             ControllerBenchmark.class,
             RecoveryBenchmark.class,
             ScaleBenchmark.class,

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,7 +104,8 @@ class ControllerServiceTest {
                 clock,
                 null,
                 null,
-                null);
+                null,
+                _ -> Optional.empty());
     }
 
     private RosterKeeper rosters(Peers peers) throws IOException {

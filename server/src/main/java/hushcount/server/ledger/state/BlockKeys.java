@@ -2,6 +2,7 @@ package hushcount.server.ledger.state;
 
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.FieldHasher;
@@ -68,9 +69,33 @@ public final class BlockKeys {
     public void hashFields(CompiledDayRules book, FieldHasher fields, int from, int to, long[][] out) {
         for (int key = 0; key < book.keyCount(); key++) {
             for (int event = from; event < to; event++) {
-                out[key][event] = fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
+                // A rollup from the catalogue that has no key for the event has only its index here.
+                out[key][event] = lengths[key][event] == 1
+                        ? 0
+                        : fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
             }
         }
+    }
+
+    /** The block's events and keys. Writing a key may replace the array. */
+    byte[] array() {
+        return bytes.array();
+    }
+
+    /** Where a value of an event starts in that array, with its length. */
+    int valueOffset(int event, int field) {
+        return KeyCodec.fieldOffset(bytes.array(), events.valuesOffsets[event] - 1 - origin, field);
+    }
+
+    /** Starts a key that takes the place of the event's present one. The caller writes its fields, and calls {@link #endKey}. */
+    ByteWriter beginKey(int key, int event) {
+        starts[key][event] = bytes.size();
+        return bytes.writeByte(key);
+    }
+
+    /** It needs no hash of the whole key, which {@link FieldHasher} takes only on a day without rollups. */
+    void endKey(int key, int event) {
+        lengths[key][event] = bytes.size() - starts[key][event];
     }
 
     private void useValues(int size) {
