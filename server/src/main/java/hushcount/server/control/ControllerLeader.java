@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.salt.SaltGuard;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -31,6 +30,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.ReportAges;
+import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;

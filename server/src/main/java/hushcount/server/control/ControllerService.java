@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.salt.SaltKeeper;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -15,6 +14,7 @@ import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
+import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
@@ -125,7 +125,10 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.register(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
-        peers.register(PeerMethod.CLAIM_SALT, request -> CompletableFuture.completedFuture(Json.write(saltKeeper.answer(Json.read(request, SaltKeeper.Request.class)))));
+        peers.register(
+                PeerMethod.CLAIM_SALT,
+                request -> CompletableFuture.completedFuture(
+                        Json.write(saltKeeper.answer(Json.read(request, SaltKeeper.Request.class)))));
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));

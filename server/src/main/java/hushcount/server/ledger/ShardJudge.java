@@ -101,12 +101,7 @@ final class ShardJudge {
                 answer.completeExceptionally(new NotLeaderException(shard, Optional.empty()));
             }
         };
-        var request = new Request(
-                entry.rules(),
-                entry.timeMillis(),
-                entry.splitChild(),
-                entry.batches(),
-                reply);
+        var request = new Request(entry.rules(), entry.timeMillis(), entry.splitChild(), entry.batches(), reply);
         post(() -> judging.submit(request));
         return answer;
     }

@@ -76,7 +76,8 @@ public record Progress(
     }
 
     public Progress withAgreed(Publication next) {
-        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, holds, next, salting);
+        return new Progress(
+                published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, holds, next, salting);
     }
 
     /** The budget cannot be guaranteed: ledgers must take no events until the operator has acted. */
@@ -136,7 +137,14 @@ public record Progress(
 
     private Progress withHolds(Stream<Hold> changed) {
         return new Progress(
-                published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList(), agreed, salting);
+                published,
+                nextMinute,
+                durableMinute,
+                testClockMillis,
+                lostThroughMinute,
+                changed.toList(),
+                agreed,
+                salting);
     }
 
     private int publishedMinute() {

@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.salt.SaltKeeper;
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -15,6 +14,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.link.WitnessQuorum;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.reports.Heartbeat;
+import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;

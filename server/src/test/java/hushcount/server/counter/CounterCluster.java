@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.view.Salting;
 import static hushcount.fixtures.Eventually.await;
 
 import hushcount.env.Environment;
@@ -26,6 +25,7 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Salting;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StagedViews;
 import hushcount.server.view.Topology;

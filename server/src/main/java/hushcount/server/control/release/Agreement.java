@@ -36,7 +36,8 @@ public final class Agreement {
                     || mixHistories(claims)
                     || !new LedgerSums(state.topology(), nodeReports)
                             .of(minute)
-                            .equals(OptionalLong.of(sumOfRows(claims, state.progress().salting().seedOf(minute))))) {
+                            .equals(OptionalLong.of(
+                                    sumOfRows(claims, state.progress().salting().seedOf(minute))))) {
                 break;
             }
             furthest = Optional.of(

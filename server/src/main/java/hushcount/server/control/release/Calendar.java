@@ -143,11 +143,12 @@ public final class Calendar {
                                 .allMatch(shard -> Agreement.isSaved(state.topology(), nodeReports, agreed, shard)));
         return saved.map(publication -> {
             ControllerState next = state.with(new Progress(
-                    publication,
-                    publication.minute() + 1,
-                    Agreement.durableMinute(state, nodeReports),
-                    old.testClockMillis(),
-                    old.lostThroughMinute()).with(old.salting()));
+                            publication,
+                            publication.minute() + 1,
+                            Agreement.durableMinute(state, nodeReports),
+                            old.testClockMillis(),
+                            old.lostThroughMinute())
+                    .with(old.salting()));
             if (publication.minute() == Minutes.lastOf(day)) {
                 return Retention.expire(closeThrough(next, day));
             }
@@ -266,11 +267,12 @@ public final class Calendar {
                         old.counters(),
                         old.tokens()))
                 .with(new Progress(
-                        progress.published(),
-                        minute,
-                        minute - 1,
-                        progress.testClockMillis(),
-                        progress.copied() ? minute - 1 : progress.lostThroughMinute()).with(progress.salting()))
+                                progress.published(),
+                                minute,
+                                minute - 1,
+                                progress.testClockMillis(),
+                                progress.copied() ? minute - 1 : progress.lostThroughMinute())
+                        .with(progress.salting()))
                 .with(state.policy().withNextLedgerId(firstId + ledgers.size()));
     }
 

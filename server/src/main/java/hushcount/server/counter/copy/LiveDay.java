@@ -136,6 +136,8 @@ final class LiveDay implements AutoCloseable {
 
     /** The last minute that is agreed, and was closed here under its seed. */
     private int releasedMinute(View view) {
-        return Math.min(lastSavableMinute(view), get(_ -> tally.lastMinuteUnder(view.progress().salting())));
+        return Math.min(
+                lastSavableMinute(view),
+                get(_ -> tally.lastMinuteUnder(view.progress().salting())));
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.view.Salting;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -15,6 +14,7 @@ import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.view.Day;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Publication;
+import hushcount.server.view.Salting;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.view.Salting;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.noise.Salts;
@@ -19,6 +18,7 @@ import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.view.Salting;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -43,8 +43,6 @@ public final class Proposer {
 
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** A leader looks at its work four times a second, and one that stalls for this long has as a rule been replaced. */
-    private static final long LONGEST_GAP_MILLIS = 5_000;
 
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
 

@@ -1,11 +1,11 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.server.ledger.state.Entry;
 import hushcount.privacy.Calibration;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Fence;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.server.ledger.state.Standing;

@@ -10,8 +10,7 @@ import java.util.List;
  *
  * @param batches already validated. A request without any, such as a seal, passes earlier ones that wait for their slots.
  */
-public record Request(
-        List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches, Reply reply) {
+public record Request(List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches, Reply reply) {
     /** Gets exactly one call, on the judging thread. */
     public interface Reply {
         /**

@@ -1,6 +1,5 @@
 package hushcount.server.control.salt;
 
-import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -13,6 +12,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -147,7 +147,9 @@ class SaltGuardTest implements Peers {
             }
             past.add(state);
         }
-        assertThat(repeats).as("minutes that were agreed again under their seed").isGreaterThan(10);
+        assertThat(repeats)
+                .as("minutes that were agreed again under their seed")
+                .isGreaterThan(10);
     }
 
     private void strike(SplittableRandom random, String node) {

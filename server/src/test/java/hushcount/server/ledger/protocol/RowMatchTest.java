@@ -66,8 +66,7 @@ class RowMatchTest implements Request.Reply {
         try (var leader =
                 new SimulatedCopy(directory, Fixtures.origin(NOON, 0), (_, _, entry) -> proposed.add(entry), random)) {
             var rules = List.of(new DayRules(DAY, CALIBRATION, 60 * Minutes.MILLIS, 0));
-            leader.judging.submit(
-                    new Request(rules, NOW, 0, List.of(Fixtures.batch(Fixtures.FIELDS, events)), this));
+            leader.judging.submit(new Request(rules, NOW, 0, List.of(Fixtures.batch(Fixtures.FIELDS, events)), this));
             while (!proposed.isEmpty()) {
                 byte[] entry = proposed.remove();
                 assertThat(leader.apply(entry)).isPresent();
