@@ -63,7 +63,7 @@ class SpareOpeningTest implements Request.Reply {
         var rules = List.of(Fixtures.rules(DAY, new Caps(100, 2, 0)));
         events++;
         var batches = List.of(Fixtures.batch(new Event(events, events, T0, "x")));
-        leader.judging.submit(new Request(rules, T0, 0, 1, batches, this));
+        leader.judging.submit(new Request(rules, T0, 0, batches, this));
         while (!proposed.isEmpty() || !leader.mailbox.isEmpty() || !leader.reads.isEmpty()) {
             if (proposed.isEmpty()) {
                 (leader.mailbox.isEmpty() ? leader.reads.removeFirst() : leader.mailbox.removeFirst()).run();
