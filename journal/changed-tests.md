@@ -415,11 +415,6 @@ A model that had written none of it read every change to an existing test, simul
 and by not being compiled. It reported each. It silently left out classes with other names that Maven runs, such as `FooTests`, of which there were none. It now runs every file that declares a test.
 It still leaves out a second top-level class in a file, and no test has one.
 
-## A pipe is read as a file
-
-`PausedPipeTest.aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows` is deleted. It demanded the guess that forged events ([R6](bugs/R6.md)), and contradicts `norIsALongerCellReadAsRows`, which now passes.
-`aStrayQuoteIsNamedAndCostsOnlyItsOwnLine` still checks that every sound row is read, and now also that the quote's line is named.
-
 ## The ledger that judged twice is deleted
 
 | Test | Now |
@@ -473,3 +468,8 @@ A replica that is restarted with its load put off also has no state, logs entrie
 |---|---|---|
 | `OfflineIT.aStrayEventLeavesNoTraceOfItsDay` | Every day has known keys, where the first had none. | `replay` now stores the catalogue before the first day's plan is frozen. |
 | `ScopeTest`, the names of a scope | The message also lists `album_id` and `artist_id`. | They are new columns. |
+
+## With [the ladder of thresholds](listing-by-posterior.md)
+
+The fault checker's `PossiblyKnownKeys` now lets a known key that was not listed the day before be listed from 8.16 standard deviations on, where it demanded 10. That is the product's new lowest threshold for such a key.
+It does not work out the day's own height, which `ListingLadderIT` checks.
