@@ -101,7 +101,10 @@ final class Publications {
 
     /** Without the salt 0, which a day's first seed replaces. */
     int mostSalts() {
-        return salts.values().stream().mapToInt(ofDay -> ofDay.count() - 1).max().orElse(0);
+        return salts.values().stream()
+                .mapToInt(ofDay -> ofDay.count() - 1)
+                .max()
+                .orElse(0);
     }
 
     double maxLagSeconds() {

@@ -13,8 +13,8 @@ class SaltsUnderFaultsTest {
     void changesOfLeadersAddNoSalts() {
         Instant noon = Instant.parse("2027-03-01T12:00:00Z");
         var kills = List.of(Fault.KILL_EACH_IN_TURN);
-        var scenario =
-                new Scenario(1, 3, 2, true, noon, "", 4L << 30, 1 << 15, 1, 5, Duration.ofSeconds(5), kills, null, null);
+        var scenario = new Scenario(
+                1, 3, 2, true, noon, "", 4L << 30, 1 << 15, 1, 5, Duration.ofSeconds(5), kills, null, null);
 
         Outcome outcome = Simulation.run(scenario, _ -> {});
 

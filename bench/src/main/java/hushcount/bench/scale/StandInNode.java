@@ -145,7 +145,8 @@ final class StandInNode implements AutoCloseable {
                 next,
                 digests(shard + 1, next, over),
                 digests(0, next, over),
-                Collections.nCopies(Math.max(0, over + 1 - next), view.progress().salting().seedOf(next)),
+                Collections.nCopies(
+                        Math.max(0, over + 1 - next), view.progress().salting().seedOf(next)),
                 view.progress().firstUnagreedMinute() - 1,
                 true,
                 DayRuns.NONE,
