@@ -42,8 +42,16 @@ public record Rows(byte[] bytes, int offset, int length) {
     }
 
     public static final class Writer {
-        private final ByteWriter out = new ByteWriter();
+        private final ByteWriter out;
         private int lastMinute = -1;
+
+        public Writer() {
+            this(0);
+        }
+
+        Writer(int expectedBytes) {
+            out = new ByteWriter(expectedBytes);
+        }
 
         public void add(int minute, byte[] key, int offset, int length) {
             if (minute != lastMinute) {
