@@ -8,6 +8,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Part | File | Records |
 |---|---|---|
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
+| | [salts.md](salts.md) | Fresh noise after an unseen rollback, without a salt for each election |
 | | [listing-by-posterior.md](listing-by-posterior.md) | How low known keys' thresholds stand, and how near the filter is to the best one |
 | | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |
 | | [delayed-periods.md](delayed-periods.md) | Telling a late feed from a rise, within the budget |
@@ -32,6 +33,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [ledger-files.md](ledger-files.md) | Runs, images and id files, erasing by keys, and what a follower pays |
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
+| | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and why a small artist's week stays too low |
 | | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
 | | [raft-audit.md](raft-audit.md) | Checking Raft's invariants on real Ratis |

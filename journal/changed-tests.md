@@ -455,6 +455,14 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot, within three eighths of the memory |
 | `LargeCapsTest.memoryAndDiskAreWhatIsPlannedForThem` | Deleted, since nothing is planned by the older tables. **No test compares `ListenerSize` with real slots;** [the benchmark does](sizing.md). |
 
+## The controller's seeds
+
+| Test | Change | Why |
+|---|---|---|
+| `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts` (R29, expected to fail) | Replaced by `SaltsUnderFaultsTest` | It asked for cheap values under 1,440 salts, which would change published bits. The fix is that changes of leaders make no salts. |
+| `ProposerTest`, two tests of a leader's tag | Replaced by `SaltGuardTest`'s tests of a rollback and of images of memory | Leaders draw no tags. |
+| `ControllerLeaderTest` | Its set-up sends one more report, and its counters report the seed | A new cluster draws a seed before it agrees on a minute. No assertion changed. |
+
 ## Rollups from the catalogue
 
 | Test | Change | Why |

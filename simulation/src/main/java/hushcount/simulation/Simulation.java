@@ -192,6 +192,7 @@ public final class Simulation {
                         .max()
                         .orElse(0),
                 publications.hasSplit(),
+                publications.mostSalts(),
                 readings);
     }
 

@@ -30,6 +30,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.ReportAges;
+import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
@@ -84,6 +85,7 @@ final class ControllerLeader {
     private final KnownKeysPlanner knownKeys;
     private final CataloguePlanner catalogues;
     private final WitnessedLog log;
+    private final SaltGuard salts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
@@ -103,6 +105,7 @@ final class ControllerLeader {
         catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
+        salts = new SaltGuard(env, office.peers());
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
     }
 
@@ -132,7 +135,7 @@ final class ControllerLeader {
         } else if (lagMillis(now) < 0 && now.isPresent()) {
             punctuality.noteOnTime(steadyMillis());
         }
-        log.commit(Calendar.agree(state(), nodeReports));
+        agree();
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
@@ -149,6 +152,21 @@ final class ControllerLeader {
         if (lagMillis(now) < 0) {
             standDownIfUnderMaintenance();
         }
+    }
+
+    private void agree() throws ExecutionException, InterruptedException, TimeoutException {
+        Optional<ControllerState> agreeing = Calendar.agree(state(), nodeReports);
+        if (agreeing.isPresent()) {
+            log.commit(Optional.of(salts.admit(state(), agreeing.get())));
+        } else if (hasHeardAllThatRun()) {
+            log.commit(salts.review(state()));
+        }
+    }
+
+    /** A node that is a version ahead shows a rollback, which logging anything before its first report would hide. */
+    private boolean hasHeardAllThatRun() {
+        return state().topology().roster().nodes().stream()
+                .allMatch(node -> nodeReports.up(node.id()) || nodeReports.isSilent(node.id()));
     }
 
     /** The controller's members take turns, since any of them may be behind. */

@@ -14,6 +14,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.link.WitnessQuorum;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.reports.Heartbeat;
+import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
@@ -84,6 +85,8 @@ class ControllerLeaderTest implements Peers {
         }
         replica.machine.apply(0, ControllerMachine.encode(Change.between(null, paper.state, null)));
         restart();
+        // The first report only makes the leader draw a seed.
+        report();
         moments.clear();
     }
 
@@ -350,7 +353,9 @@ class ControllerLeaderTest implements Peers {
 
     private void report() throws Exception {
         paper.state = replica.machine.state();
-        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
+        Progress progress = paper.state.progress();
+        long seed = progress.salting().seedOf(progress.nextMinute());
+        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, seed)));
         leadership.step(NODES.stream()
                 .map(node ->
                         new Heartbeat(paper.nodeReports.report(node).orElseThrow(), 0, paper.state.version(), 0, 0))
@@ -378,6 +383,9 @@ class ControllerLeaderTest implements Peers {
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+        if (method == PeerMethod.CLAIM_SALT) {
+            return CompletableFuture.completedFuture(Json.write(new SaltKeeper.Answer(NODES.indexOf(node), true)));
+        }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);
         if (asked.minute() > 0) {
