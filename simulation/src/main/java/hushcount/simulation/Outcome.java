@@ -12,6 +12,7 @@ import java.util.Map;
  * @param messagesPerNodeSecond sent and received by the busiest server
  * @param peersPerNode the most other machines that one server exchanged messages with
  * @param hasSplit whether a ledger shard was split
+ * @param mostSalts how many one day has had at most
  * @param readings minute by minute, if the scenario has a fleet
  */
 public record Outcome(
@@ -26,4 +27,5 @@ public record Outcome(
         double messagesPerNodeSecond,
         int peersPerNode,
         boolean hasSplit,
+        int mostSalts,
         List<Meter.Reading> readings) {}
