@@ -294,7 +294,8 @@ public final class Api {
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
                 if (i == 0 && e instanceof HttpConnectTimeoutException) {
-                    // On a busy machine a process's first handshake can time out by itself, so that node is asked again.
+                    // On a busy machine a process's first handshake can time out by itself, so that node is asked
+                    // again.
                     tries++;
                 }
             } catch (IOException e) {
