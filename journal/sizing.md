@@ -23,3 +23,14 @@ A heap that has grown to its limit takes 0.5 GB more. Slots would then take turn
 Self-set caps were held to the memory by taking each point for one event. A heavy listener's event costs about three, so on 198 small machines Tidewell would have got 2,700 points, even with half of the memory allowed.
 The nodes know their real use, but caps that followed it would leak. The day's tally of counted events is already published with noise, so `MeasuredDay` divides that by the points that were asked for within the caps.
 A ratio from small caps is too high for larger ones, so tight caps rise over a few days.
+
+## Tidewell's day
+
+These are `plan`'s rules on its default sample, for one-core machines with 4 GiB and disks of 32 GiB, and 320 million keys in all.
+
+| | 3.0.0 | 8,700 points | 16,000, which the caps set themselves to | Aim |
+|---|---|---|---|---|
+| Without rollups | 591 | 177 | **213** | 200 |
+| With three | 1,605 | 330 | 396 | 400 |
+
+**The first aim is missed by 7%.** The second is met only while the rollups' own keys are left out. A sample of a tenth the size chose 20,000 points and gave 237 and 441, with a factor that was then 4% higher.
