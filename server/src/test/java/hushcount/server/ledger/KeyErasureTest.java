@@ -3,20 +3,20 @@ package hushcount.server.ledger;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.store.DayKey;
 import hushcount.server.store.Directories;
 import hushcount.server.view.StagedViews;
-import hushcount.wire.ByteWriter;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KeyErasureTest {
     private static final List<String> NODES = List.of("a", "b", "c");
     private static final long LISTENER = 0x0123_4567_89ab_cdefL;
+    private static final Duration ON_TIME = Duration.ofSeconds(15);
     private static final int MIDNIGHT = Minutes.firstOf(DAY + 1);
     private static final Event OLD = new Event(1, LISTENER, Minutes.startMillis(NOON), "x");
     private static final Event FIRST = new Event(2, 1, Minutes.startMillis(MIDNIGHT + 5), "x");
@@ -67,7 +68,7 @@ class KeyErasureTest {
         ledgers.stop("c");
         ledgers.freeBytes = 0;
         ledgers.setClock(MIDNIGHT + 60);
-        until(() -> liveKeys("a", DAY) == 0);
+        Eventually.await("erasure", ON_TIME, () -> liveKeys("a", DAY) == 0);
 
         ledgers.freeBytes = Long.MAX_VALUE;
         ledgers.start("b");
@@ -83,7 +84,7 @@ class KeyErasureTest {
         assertThat(liveKeys("a", DAY)).isPositive();
         ledgers.setClock(MIDNIGHT + 60);
         ledgers.start("a", new NoController());
-        until(() -> liveKeys("a", DAY) == 0);
+        Eventually.await("erasure", ON_TIME, () -> liveKeys("a", DAY) == 0);
 
         assertThat(liveKeys("a", DAY + 1)).isPositive();
         ledgers.stop("a");
@@ -93,18 +94,35 @@ class KeyErasureTest {
         assertGoesOnWithTheOpenDayAlone();
     }
 
+    @Test
+    void copiesThatErasedApartGoOnWithoutARestart() throws IOException {
+        ledgers.network.cut((_, _) -> true);
+        until(() -> NODES.stream().noneMatch(node -> ledgers.copy(node, 1).orElseThrow().leader()));
+        ledgers.setClock(MIDNIGHT + 60);
+        until(() -> NODES.stream().allMatch(node -> liveKeys(node, DAY) == 0));
+
+        ledgers.network.heal();
+        assertGoesOnWithTheOpenDayAlone();
+    }
+
+    /** Destroying a key erases nothing that was written beside it in plain. */
+    @Test
+    void noListenerIsInPlainEvenBeforeItsDayIsErased() throws IOException {
+        ledgers.close();
+        assertNothingIsPlain();
+    }
+
     private void assertGoesOnWithTheOpenDayAlone() throws IOException {
         Verdicts verdicts = ledgers.send(1, OLD, FIRST, new Event(2, 3, Minutes.startMillis(MIDNIGHT + 60), "x"));
         assertThat(List.of(verdicts.verdict(0), verdicts.verdict(1), verdicts.verdict(2)))
                 .containsExactly(Verdict.LATE, Verdict.DUPLICATE, Verdict.CAPPED_PER_KEY);
         until(() -> NODES.stream().allMatch(node -> liveKeys(node, DAY) == 0));
         ledgers.close();
-        String id = new String(new ByteWriter().writeLong(LISTENER).toByteArray(), ISO_8859_1);
-        for (Path file : Directories.filesUnder(root)) {
-            assertThat(Files.readString(file, ISO_8859_1).contains(id))
-                    .as("%s is plain", file)
-                    .isFalse();
-        }
+        assertNothingIsPlain();
+    }
+
+    private void assertNothingIsPlain() {
+        assertThat(List.of(OLD.id(), OLD.listenerHash())).noneMatch(number -> Fixtures.holdsInPlain(root, number));
     }
 
     private long liveKeys(String node, int day) {

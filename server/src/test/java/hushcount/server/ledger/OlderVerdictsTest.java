@@ -19,7 +19,6 @@ import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OlderVerdictsTest extends VerdictContract {
@@ -42,22 +41,9 @@ class OlderVerdictsTest extends VerdictContract {
         aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(2000, 2, Verdict.LATE, Verdict.LATE);
     }
 
-    /** Shown here because these seals have no random tag, which would make any two heads differ. */
-    @Test
-    void theHeadCoversTheRows() {
-        assertThat(headAfter(1)).isEqualTo(headAfter(1)).isNotEqualTo(headAfter(2));
-    }
-
-    private static long headAfter(int listeners) {
-        try (Ledger ledger = Fixtures.emptyLedger(Fixtures.origin(NOON, 0))) {
-            long noon = Minutes.startMillis(NOON);
-            Event[] events = IntStream.rangeClosed(1, listeners)
-                    .mapToObj(user -> new Event(user, 1, noon, "a"))
-                    .toArray(Event[]::new);
-            ledger.apply(new Entry(List.of(rules(DAY, new Caps(10, 3, 0))), noon, 0, List.of(batch(events))));
-            ledger.apply(new Entry(List.of(), noon + Minutes.MILLIS, 0, List.of()));
-            return ledger.end().head();
-        }
+    @Override
+    Verdict verdictOfLateEventOnceTheClockWentBack() {
+        return Verdict.LATE;
     }
 
     @Override

@@ -66,6 +66,8 @@ abstract class VerdictContract {
 
     abstract Shard begin(Origin origin, Consumer<Chunk> outbox);
 
+    abstract Verdict verdictOfLateEventOnceTheClockWentBack();
+
     @BeforeEach
     void open() {
         ledger = begin(Fixtures.origin(NOON, 0), chunks::add);
@@ -99,8 +101,8 @@ abstract class VerdictContract {
         assertThat(judge(MIDNIGHT - 1, event)).containsExactly(Verdict.COUNTED);
         assertThat(judge(MIDNIGHT + HOUR - 1, event)).containsExactly(Verdict.DUPLICATE);
         assertThat(judge(MIDNIGHT + HOUR, event)).containsExactly(Verdict.LATE);
-        // A leader whose clocks are so far behind its log takes the refusal back.
-        assertThat(judge(MIDNIGHT, event)).isSubsetOf(Verdict.LATE, Verdict.RETRY);
+        assertThat(judge(MIDNIGHT, event)).containsExactly(verdictOfLateEventOnceTheClockWentBack());
+        assertThat(ledger.standing().timeMillis()).isEqualTo(MIDNIGHT + HOUR);
     }
 
     @ParameterizedTest(name = "after a day of {0} points under cap rule {1}")
@@ -266,6 +268,19 @@ abstract class VerdictContract {
                 .hasSize(11)
                 .containsEntry("t9/US", 1L)
                 .containsEntry("US", 4L);
+    }
+
+    @Test
+    void theHeadCoversTheRows() {
+        assertThat(headAfter(1)).isEqualTo(headAfter(1)).isNotEqualTo(headAfter(2));
+    }
+
+    private long headAfter(int listeners) {
+        ledger.close();
+        ledger = begin(Fixtures.origin(NOON, 0), chunks::add);
+        judge(T0, IntStream.rangeClosed(1, listeners).mapToObj(user -> new Event(user, 1, T0, "a")).toArray(Event[]::new));
+        judge(T0 + Minutes.MILLIS);
+        return chunks.getLast().header().next().head();
     }
 
     /** Returns how many of the events were counted. */
