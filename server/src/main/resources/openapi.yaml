@@ -302,7 +302,7 @@ paths:
         - {name: keep_spaces, in: query, description: Spaces around an id are part of it., schema: {type: boolean, default: false}}
         - {name: names, in: query, description: "For the field or a column, its name in the body, as in track=isrc.", style: form, explode: true, schema: {type: object, additionalProperties: {type: string}}}
       requestBody:
-        description: Records with the field and any of title, artist, album, label and released. Several artists are a list in one, or have one each.
+        description: Records with the field and any of title, artist, album, label, released, artist_id and album_id. Several artists are a list in one, or have one each.
         required: true
         content:
           text/csv: {}
@@ -518,7 +518,7 @@ components:
             additionalProperties: false
             properties:
               field: {type: [string, "null"]}
-              columns: {type: array, items: {enum: [title, artist, album, label, released]}}
+              columns: {type: array, items: {enum: [title, artist, album, label, released, artist_id, album_id]}}
               rows: {description: Null for a token with a scope., type: [integer, "null"]}
               where: {description: "The token's scope, if it has one.", type: object, additionalProperties: {type: array, items: {type: string}}}
               stored: {type: [string, "null"], format: date-time}
@@ -654,13 +654,16 @@ components:
             points: {type: integer}
             per_key: {type: integer}
             per_hour: {type: [integer, "null"]}
-            repeats: {enum: [squared, spaced]}
+            repeats: {enum: [squared, spaced, exact]}
             self_set: {description: "Whether the caps followed from the day before, and pace heavy listeners.", type: boolean}
         floor: {type: integer}
         min_stddev: {description: Over the day's minutes., type: number}
         max_stddev: {type: number}
         min_threshold: {description: The published count at which a key becomes listed., type: integer}
         max_threshold: {type: integer}
+        from_catalogue: {description: "The fields that the day's catalogue gives. A plain rollup has none of these three members.", type: array, items: {type: string}}
+        filtered_by: {description: The fields of its filter., type: array, items: {type: string}}
+        publish: {description: The watch list has the last., enum: [minutely, hourly, daily, watched]}
     Privacy:
       $ref: "#/components/schemas/KeyNoise"
       required: [day, epsilon, delta, lookups, rollups]

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedFiles the ids of those that its view names, and of which it has a sound copy
  * @param room how much further copies may take. The memory includes what open slots hold, since they give way, and is also all
  *     that they may have. The disk's is negative once its reserve is in use.
+ * @param backlogs those of its ledgers and counters that are over their limits, in words for the operator
  */
 public record NodeReport(
         String node,
@@ -25,6 +26,7 @@ public record NodeReport(
         ClockOffset clock,
         NodeMemory memory,
         Space room,
+        List<String> backlogs,
         List<String> sharedFiles,
         ControllerCopy controller,
         List<LedgerCopy> ledgers,
@@ -48,7 +50,6 @@ public record NodeReport(
      * @param children the shards that were split from this one
      * @param size what every copy of the shard takes. That is no memory, except on a day that an older format began.
      * @param leadBytes the memory that its open slots take on the leader
-     * @param trouble why the copy cannot work, in words for the operator
      */
     public record LedgerCopy(
             int shard,
@@ -60,10 +61,10 @@ public record NodeReport(
             Seals seals,
             Space size,
             long leadBytes,
-            @Nullable String trouble) {
-        /** The trouble of a copy whose load waits for memory. */
-        public static final String PUT_OFF =
-                "this node lacks the memory to load the copy, so it only logs and votes; add nodes";
+            @Nullable LedgerTrouble trouble) {
+        public boolean has(LedgerTrouble.Reason reason) {
+            return trouble != null && trouble.reason() == reason;
+        }
     }
 
     /**
@@ -140,6 +141,7 @@ public record NodeReport(
                 clock,
                 memory,
                 room,
+                backlogs,
                 sharedFiles,
                 controller,
                 ledgers,

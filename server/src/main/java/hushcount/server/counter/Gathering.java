@@ -2,8 +2,6 @@ package hushcount.server.counter;
 
 import hushcount.formats.Minutes;
 import hushcount.server.counter.Pulls.Arrival;
-import hushcount.server.shuffle.feed.DeltaFeed;
-import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import java.time.Duration;
 import java.util.Collection;
 
@@ -34,9 +32,6 @@ final class Gathering {
     }
 
     private static boolean mayWait(Arrival arrival, int minute) {
-        return arrival.isMidMinute()
-                && arrival.from().openMinute() == minute
-                && arrival.outcome() instanceof Deltas deltas
-                && deltas.bytes() < DeltaFeed.ENOUGH_BYTES;
+        return arrival.isMidMinute() && arrival.from().openMinute() == minute && !arrival.isFull();
     }
 }

@@ -2,9 +2,11 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
+import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
@@ -49,6 +51,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
     private static final byte[] APPLIED = {1};
     static final byte[] NOT_APPLIED = {};
+    /** Slots of this size open in about a tenth of a second. */
+    private static final long SMALL_SHARD_BYTES = 16 << 20;
 
     /** What the machine needs of its node. None of these may wait for the machine. */
     interface Surroundings {
@@ -66,6 +70,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
+
+        FrozenCatalogues catalogues();
 
         /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
@@ -174,10 +180,15 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return state == null ? 0 : state.files.pendingBytes();
     }
 
-    /** Whether its files have so much upkeep waiting that the shard should take no more events. */
-    boolean isBehind() {
+    CopyBacklog backlog(long unappliedBytes) {
         Loaded state = loaded;
-        return state != null && setting.limits.isBehind(state.files, state.judge.neededBytes());
+        return state == null
+                ? CopyBacklog.NONE
+                : new CopyBacklog(
+                        unappliedBytes,
+                        state.files.pendingBytes(),
+                        state.files.overdueBytes(),
+                        state.judge.neededBytes());
     }
 
     long slotBytes() {
@@ -189,10 +200,15 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return slotAllowance > 0;
     }
 
-    /** Whether a lead should wait while it opens its slots. A follower without an allowance stays cold, so none waits for that. */
-    boolean isWarmingUp() {
+    Heirs.Warmth warmth() {
         Loaded state = loaded;
-        return state != null && hasAllowance() && !state.judge.isWarm();
+        if (state != null && hasAllowance() && !state.judge.isWarm()) {
+            return Heirs.Warmth.WARMING;
+        }
+        if (state == null || state.judge.neededBytes() <= SMALL_SHARD_BYTES) {
+            return Heirs.Warmth.SMALL;
+        }
+        return hasAllowance() ? Heirs.Warmth.WARM : Heirs.Warmth.COLD;
     }
 
     /** Sets the memory that open slots may take. */
@@ -587,6 +603,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         @Override
         public void findOlderIds(EventColumns events, int[] countedMinutes) {
             LedgerMachine.this.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return surroundings.catalogues();
         }
 
         @Override

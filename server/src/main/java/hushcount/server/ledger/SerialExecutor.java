@@ -3,7 +3,6 @@ package hushcount.server.ledger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Runs tasks one at a time and in order, on a pool that it shares with others. A task must not throw. */
 final class SerialExecutor implements Executor {
@@ -24,17 +23,23 @@ final class SerialExecutor implements Executor {
             }
             isScheduled = true;
         }
-        pool.execute(this::runAll);
+        pool.execute(this::runNext);
     }
 
-    private void runAll() {
-        for (Runnable task = next(); task != null; task = next()) {
-            task.run();
+    /** One task at a turn, so that a follower with a long queue keeps no leader from the pool's threads. */
+    private void runNext() {
+        takeNext().run();
+        if (hasMore()) {
+            pool.execute(this::runNext);
         }
     }
 
-    private synchronized @Nullable Runnable next() {
+    private synchronized Runnable takeNext() {
+        return tasks.remove();
+    }
+
+    private synchronized boolean hasMore() {
         isScheduled = !tasks.isEmpty();
-        return tasks.poll();
+        return isScheduled;
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.RefusalsByTime;
 import hushcount.server.ledger.protocol.Commit;
@@ -20,12 +21,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
 final class ShardJudge {
-    /** A follower whose open slots are so far behind its log lets them go, since opening them again is cheaper. */
-    private static final long MOST_QUEUED_BYTES = 32 << 20;
+    /** While a node's open slots are so far behind their logs, followers let theirs go, and so need not replay. */
+    private static final long MOST_QUEUED_BYTES = 48 << 20;
 
     /** What it needs of its machine. */
     interface Owner {
@@ -38,6 +38,8 @@ final class ShardJudge {
 
         void findOlderIds(EventColumns events, int[] countedMinutes);
 
+        FrozenCatalogues catalogues();
+
         /** The state must be loaded again. */
         void failed(IOException cause);
     }
@@ -48,7 +50,7 @@ final class ShardJudge {
     private final JudgingThreads threads;
     private final Executor judge;
     private final Judging judging;
-    private final AtomicLong queuedBytes = new AtomicLong();
+
     private volatile long slotBytes;
     private volatile long neededBytes;
     private volatile boolean isWarm;
@@ -111,9 +113,9 @@ final class ShardJudge {
 
     /** Calls of this and of {@link #filesChanged} must be in the order of their commits. */
     void applied(JudgedEntry entry, int bytes, Commit commit) {
-        queuedBytes.addAndGet(bytes);
+        threads.queuedBytes.addAndGet(bytes);
         post(() -> {
-            if (queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
+            if (threads.queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
                 judging.coolDown();
             }
             judging.applied(entry, commit);
@@ -194,6 +196,11 @@ final class ShardJudge {
         @Override
         public void findOlderIds(EventColumns events, int[] countedMinutes) {
             owner.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return owner.catalogues();
         }
 
         @Override

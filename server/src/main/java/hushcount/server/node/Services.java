@@ -125,7 +125,9 @@ public final class Services implements AutoCloseable {
             counter = running.keep(new CounterService(
                     env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
             files.onArrival(counter::wake);
+            ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
+            ledger.watchCounters(counter::behindFor);
             controller = running.keep(new ControllerService(
                     env,
                     new Founding(genesis, permit, authority, env),
@@ -136,7 +138,8 @@ public final class Services implements AutoCloseable {
                     wallClock,
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
-                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap)));
+                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
+                    files));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,
@@ -182,6 +185,7 @@ public final class Services implements AutoCloseable {
                 clockOffset(),
                 ledger.memory(),
                 ledger.room(),
+                ledger.backlogs(),
                 soundSharedFiles(),
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),

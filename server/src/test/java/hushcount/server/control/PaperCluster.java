@@ -9,6 +9,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -21,6 +22,7 @@ import hushcount.server.control.placement.Planner;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
@@ -64,6 +66,7 @@ public final class PaperCluster {
     public final Map<String, NodeRelease> releases = new HashMap<>();
     public final Set<String> failedDisks = new HashSet<>();
     public final Set<String> fullDisks = new HashSet<>();
+    public final Map<String, List<String>> backlogs = new HashMap<>();
     /** For each node named, the last minute that its counters save. */
     public final Map<String, Integer> stuckAt = new HashMap<>();
     /** Nodes that are up, but that the ledgers' leaders cannot reach. */
@@ -200,6 +203,7 @@ public final class PaperCluster {
                                 crowded.contains(node)
                                         ? Space.NONE
                                         : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
+                                backlogs.getOrDefault(node, List.of()),
                                 withoutSharedFiles.contains(node)
                                         ? List.of()
                                         : state.view().sharedFiles(),
@@ -240,7 +244,7 @@ public final class PaperCluster {
     }
 
     public void waitUntilGone() {
-        for (long waited = 0; waited <= NodeReports.GONE_AFTER_MILLIS; waited += 1000) {
+        for (long waited = 0; waited <= Silence.GONE_AFTER.toMillis(); waited += 1000) {
             report((_, _) -> List.of());
         }
     }
@@ -289,11 +293,11 @@ public final class PaperCluster {
                 trouble(node));
     }
 
-    private @Nullable String trouble(String node) {
+    private @Nullable LedgerTrouble trouble(String node) {
         if (disproven.contains(node)) {
-            return LedgerShard.Rescue.FAILED;
+            return new LedgerTrouble(LedgerTrouble.Reason.LACKS_WHAT_WAS_PUBLISHED, "it lacks part");
         }
-        return gated.contains(node) ? "waiting" : null;
+        return gated.contains(node) ? new LedgerTrouble(LedgerTrouble.Reason.REPLICA, "waiting") : null;
     }
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {

@@ -3,6 +3,7 @@ package hushcount.server.control.plan;
 import hushcount.env.Environment;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.SharedFiles;
@@ -18,9 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -111,13 +110,13 @@ public final class KnownKeysDrafter {
                     parameters, fits ? catalogue.field() : parameters.fields().getFirst());
             if (before instanceof View.Published published) {
                 IntStream.range(0, published.day().plan().calibration().floors().size())
+                        .filter(keyIndex ->
+                                published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
                         .forEach(keyIndex -> readListed(published, keyIndex, known));
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
-                    .flatMap(ahead -> catalogue.itemsWith(Map.of(
-                            Catalogue.RELEASED,
-                            LocalDate.ofEpochDay((long) day + ahead).toString()))));
+                    .flatMap(ahead -> catalogue.itemsReleasedOn(day + ahead)));
             List<String> all = fits
                             && catalogue.rows() <= KnownKeys.MOST_IN_SET
                             && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET

@@ -6,10 +6,12 @@ import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
+import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,8 +43,8 @@ public final class DayFigures {
     private final List<byte[]> tallyKeys = new ArrayList<>();
     private final Map<Group, Estimator> byGroup = new HashMap<>();
     private final Map<Noise, Double> stddevs = new HashMap<>();
-    /** By key; empty on a day without estimates. */
-    private final List<Estimator> estimators;
+    /** By key, and null for one that stands alone; empty on a day without estimates. */
+    private final List<@Nullable Estimator> estimators;
 
     private final Fetch tallies;
 
@@ -52,13 +54,17 @@ public final class DayFigures {
         this.keys = keys;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         Parameters parameters = release.parameters();
+        DayKeys day = release.keys();
+        keys.forEach(key -> day.requireCounted(key, minutes));
         PreferredKeys.Filter preferences = release.calibration().preferences();
         estimators = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
-                .map(key -> estimatorOf(new Group(
-                        KeyCodec.keyIndex(key, 0),
-                        Tallies.groupOf(parameters, key),
-                        preferences.contains(key, 0, key.length))))
+                .<@Nullable Estimator>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0))
+                        ? null
+                        : estimatorOf(new Group(
+                                KeyCodec.keyIndex(key, 0),
+                                Tallies.groupOf(parameters, key),
+                                preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
                 .flatMap(minute -> Estimators.tallyMinutes(parameters.versions(), minute - midnight))
@@ -126,21 +132,33 @@ public final class DayFigures {
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
         int ofDay = minute - midnight;
+        Estimator estimator = estimatorOf(key);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, waypoints, count));
+                estimator == null ? null : estimator.total(ofDay, waypoints, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
+        Estimator estimator = estimatorOf(key);
         return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
-                estimators.isEmpty()
+                estimator == null
                         ? null
-                        : estimators.get(key).change(since - midnight, minute - midnight, before, waypoints, count));
+                        : estimator.change(since - midnight, minute - midnight, before, waypoints, count));
+    }
+
+    private @Nullable Estimator estimatorOf(int key) {
+        return estimators.isEmpty() ? null : estimators.get(key);
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */
     private double stddev(int key, int since, int minute) {
+        byte[] encoded = keys.get(key);
+        Timetable own = release.calibration().timetable(Minutes.day(midnight), encoded, 0, encoded.length);
+        if (own != null) {
+            return release.calibration().scale(KeyCodec.keyIndex(encoded, 0))
+                    * own.stddevOfChange(since == minute ? -1 : since - midnight, minute - midnight);
+        }
         return stddevs.computeIfAbsent(
                 new Noise(KeyCodec.keyIndex(keys.get(key), 0), since - midnight, minute - midnight),
                 noise -> noise.since == noise.minute

@@ -3,6 +3,8 @@ package hushcount.server.ledger.protocol;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 
 import hushcount.env.Environment;
+import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
@@ -46,6 +48,8 @@ final class SimulatedCopy implements AutoCloseable {
     int applied;
 
     long allowance = Long.MAX_VALUE / 4;
+
+    LocalFiles sharedFiles = _ -> Optional.empty();
 
     private final Path directory;
     private final Origin origin;
@@ -177,6 +181,11 @@ final class SimulatedCopy implements AutoCloseable {
         @Override
         public void findOlderIds(EventColumns events, int[] countedMinutes) {
             Arrays.fill(countedMinutes, -1);
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return new FrozenCatalogues(id -> sharedFiles.content(id));
         }
 
         @Override
