@@ -99,6 +99,14 @@ final class Publications {
         return salts.getOrDefault(day, Salts.NONE);
     }
 
+    /** Without the salt 0, which a day's first seed replaces. */
+    int mostSalts() {
+        return salts.values().stream()
+                .mapToInt(ofDay -> ofDay.count() - 1)
+                .max()
+                .orElse(0);
+    }
+
     double maxLagSeconds() {
         return maxLagSeconds;
     }

@@ -14,6 +14,7 @@ import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
+import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
@@ -77,6 +78,7 @@ public final class ControllerService implements AutoCloseable {
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
+    private final SaltKeeper saltKeeper;
     private final Worker worker;
     private volatile @Nullable Replica replica;
     private @Nullable ControllerLeader leadership;
@@ -117,11 +119,16 @@ public final class ControllerService implements AutoCloseable {
                         .orElse(null));
         copies = new CopiedFolders(peers, raft);
         offers = new RosterOffers(env, rosters, founding.genesis());
+        saltKeeper = new SaltKeeper(env);
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.register(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
+        peers.register(
+                PeerMethod.CLAIM_SALT,
+                request -> CompletableFuture.completedFuture(
+                        Json.write(saltKeeper.answer(Json.read(request, SaltKeeper.Request.class)))));
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
@@ -286,6 +293,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private Duration step() throws IOException, InterruptedException {
+        saltKeeper.watchClock();
         followRoster();
         stored.review(rosters.current().version());
         warnIfStuck();

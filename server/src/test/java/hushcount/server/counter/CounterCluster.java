@@ -25,6 +25,7 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Salting;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StagedViews;
 import hushcount.server.view.Topology;
@@ -75,6 +76,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private int durableMinute;
     private int lostThroughMinute;
     private long leap;
+    private Salting salting = Salting.NONE;
 
     private record Running(CounterService service, FileCopier copier) {}
 
@@ -191,6 +193,22 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                                             && c.trouble() == null
                                             && c.durableMinute() == Math.max(nextMinute, firstMinuteOf(c.shard())) - 1);
                 }));
+    }
+
+    void draw(Salting.Draw draw) {
+        salting = salting.after(draw, salting.custody(), 0);
+        announce();
+    }
+
+    /** Returns once every shard has closed the minute a second time. */
+    void drawOnceClosed(Salting.Draw draw, int minute) {
+        await("copies agree on " + minute, () -> agreed(minute).size() == shards);
+        List<Long> stale = agreed(minute);
+        draw(draw);
+        await("copies close it again", () -> {
+            List<Long> digests = agreed(minute);
+            return digests.size() == shards && Collections.disjoint(digests, stale);
+        });
     }
 
     void trim() {
@@ -327,6 +345,6 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 version,
                 new Topology(version, roster, origin, List.of(), Collections.nCopies(shards, placement), List.of()),
                 new Schedule(version, MIDNIGHT, firstRetainedDay, List.copyOf(days.values())),
-                new Progress(published, nextMinute, durableMinute, 1, lostThroughMinute)));
+                new Progress(published, nextMinute, durableMinute, 1, lostThroughMinute).with(salting)));
     }
 }

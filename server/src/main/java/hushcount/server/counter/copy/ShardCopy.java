@@ -14,6 +14,7 @@ import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.view.Day;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Publication;
+import hushcount.server.view.Salting;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Duration;
@@ -131,7 +132,7 @@ public final class ShardCopy {
     public synchronized boolean advance(View view, long mostUnsavedBytes) {
         int before = closedMinute();
         guarded(view, () -> {
-            while (ordered == null && follow(view) && ordered == null) {
+            while (ordered == null && follow(view) && ordered == null && followSeeds(view)) {
                 giveKnownKeys(view);
                 closeMinutes(view, mostUnsavedBytes);
                 if (!compare(view)) {
@@ -296,6 +297,17 @@ public final class ShardCopy {
                 start = null;
             });
         }
+    }
+
+    /** Returns false if minutes must be closed again. A halted controller may have lost the seed of one that was published. */
+    private boolean followSeeds(View view) {
+        LiveDay day = Objects.requireNonNull(counting);
+        Salting salting = view.progress().salting();
+        day.change(tally -> tally.follow(salting));
+        if (!view.progress().halted() && day.get(tally -> tally.lastMinuteUnder(salting) < tally.closedMinute())) {
+            ordered = Remedy.RELOAD;
+        }
+        return ordered == null;
     }
 
     private void giveKnownKeys(View view) {

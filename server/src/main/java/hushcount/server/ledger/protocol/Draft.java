@@ -11,19 +11,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry that a leader is filling as it judges. */
 final class Draft {
+    /** About what fills an entry. */
+    private static final int MOST_EXPECTED_EVENTS = 1 << 15;
+
     /** What the events add to one day. */
     final class Day {
-        final ByteWriter effects = new ByteWriter();
+        final ByteWriter effects;
 
         private final int day;
         private final int effectSize;
-        private final Rows.Writer rows = new Rows.Writer();
+        private final Rows.Writer rows;
         private final IdIndex index = new IdIndex();
         private long bytesAhead;
 
         private Day(int day, int effectSize) {
             this.day = day;
             this.effectSize = effectSize;
+            int events = day == Minutes.day(openMinute) ? expectedEvents : 0;
+            effects = new ByteWriter(events * effectSize);
+            // A row is usually shorter than its effect.
+            rows = new Rows.Writer(events * effectSize);
         }
 
         void addRow(int minute, byte[] key, int offset, int length) {
@@ -48,6 +55,11 @@ final class Draft {
     private final List<Day> days = new ArrayList<>();
     private long roomAhead;
     private int rowBytes;
+    private int expectedEvents;
+    /** Nearly every event asks for the same part as the one before. */
+    private @Nullable Day lastPart;
+    /** Those of the other parts. */
+    private int otherEffectBytes;
 
     Draft(Position position, Advance advance, int openMinute, long roomAhead) {
         this.position = position;
@@ -56,17 +68,30 @@ final class Draft {
         this.roomAhead = roomAhead;
     }
 
+    /** Sizes the buffers that are yet to be made, so that they need not grow. */
+    void expect(int events) {
+        expectedEvents = Math.min(events, MOST_EXPECTED_EVENTS);
+    }
+
     void add(Stamp stamp) {
         stamps.add(stamp);
     }
 
     /** The part for a minute's day, which is made if there is none. */
     Day partFor(int minute, int effectSize) {
-        Day part = find(Minutes.day(minute));
+        return lastPart != null && lastPart.day == Minutes.day(minute)
+                ? lastPart
+                : turnTo(Minutes.day(minute), effectSize);
+    }
+
+    private Day turnTo(int day, int effectSize) {
+        Day part = find(day);
         if (part == null) {
-            part = new Day(Minutes.day(minute), effectSize);
+            part = new Day(day, effectSize);
             days.add(part);
         }
+        lastPart = part;
+        otherEffectBytes = days.stream().mapToInt(each -> each.effects.size()).sum() - part.effects.size();
         return part;
     }
 
@@ -82,11 +107,7 @@ final class Draft {
 
     /** About the entry's size. */
     int bytes() {
-        int bytes = rowBytes;
-        for (int at = 0; at < days.size(); at++) {
-            bytes += days.get(at).effects.size();
-        }
-        return bytes;
+        return rowBytes + otherEffectBytes + (lastPart == null ? 0 : lastPart.effects.size());
     }
 
     /** Ends the draft, and leaves its effects where later look-ups and openings find them. */

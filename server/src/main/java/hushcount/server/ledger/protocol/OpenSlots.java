@@ -12,11 +12,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,13 +56,22 @@ final class OpenSlots {
     }
 
     long bytes() {
-        return placed().stream().mapToLong(one -> one.held.bytes()).sum();
+        long bytes = 0;
+        for (DaySlots day : days()) {
+            for (Held held : day.all()) {
+                bytes += held.bytes();
+            }
+        }
+        return bytes;
     }
 
     /** About the memory that all slots would take. */
     long neededBytes() {
         long bytes = bytes();
         for (DaySlots day : days()) {
+            if (day.covers(recent.newest().standing.range())) {
+                continue;
+            }
             for (SlotInfo info : slotsOf(day)) {
                 bytes += day.at(info.range().first()) == null ? day.bytesWhenOpen(info) : 0;
             }
@@ -133,18 +140,20 @@ final class OpenSlots {
     void tend() {
         HashRange range = recent.newest().standing.range();
         long allowance = host.slotAllowance();
-        evict(allowance, range.first(), false);
+        if (bytes() > allowance) {
+            evict(allowance, range.first(), false);
+        }
         if (spare != null && recent.bytesAfter(spare.from) > mostRecentBytes) {
             spare.abandon();
         }
         // One at a time, since the heap must hold every entry that comes while an opening waits for its turn.
-        if (neededBytes() <= allowance && allowance > 0 && openings == 0) {
+        if (allowance > 0 && openings == 0 && !covers(range) && neededBytes() <= allowance) {
             for (long last = openAt(range.first(), range.last(), false); last != range.last() && openings == 0; ) {
                 last = openAt(last + 1, range.last(), false);
             }
         }
         if (openings == 0) {
-            days().stream().flatMap(this::outdated).findFirst().ifPresent(one -> renew(one, allowance));
+            firstOutdated().ifPresent(one -> renew(one, allowance));
         }
     }
 
@@ -225,12 +234,21 @@ final class OpenSlots {
         }
     }
 
-    private Stream<Placed> outdated(DaySlots day) {
-        Map<HashRange, Long> generations =
-                slotsOf(day).stream().collect(Collectors.toMap(SlotInfo::range, SlotInfo::generation));
-        return day.all().stream()
-                .filter(held -> !Objects.equals(generations.get(held.range()), held.info.generation()))
-                .map(held -> new Placed(day, held));
+    private Optional<Placed> firstOutdated() {
+        for (DaySlots day : days()) {
+            List<SlotInfo> stored = day.all().isEmpty() ? List.of() : slotsOf(day);
+            // Both are in the order of their ranges.
+            int at = 0;
+            for (Held held : day.all()) {
+                while (at < stored.size() && !stored.get(at).range().equals(held.range())) {
+                    at++;
+                }
+                if (at == stored.size() || stored.get(at).generation() != held.info.generation()) {
+                    return Optional.of(new Placed(day, held));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** A checkpoint has repacked the slot, sized its filter and maybe halved it. The old one serves until the new are open. */

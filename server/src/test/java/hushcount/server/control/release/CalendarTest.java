@@ -23,6 +23,7 @@ import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Publication;
+import hushcount.server.view.Salting;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
@@ -91,6 +92,18 @@ class CalendarTest {
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard == 0 ? 11 : 0)));
         assertThat(publish()).isFalse();
         assertThat(withheld().reason()).contains("do not add up");
+    }
+
+    @Test
+    void stopsAtAMinuteThatOneShardHasClosedUnderAnOlderSeed() {
+        Salting salting = Salting.NONE.after(new Salting.Draw(FIRST_MINUTE, 77), Salting.NONE.custody(), 0);
+        cluster.state = cluster.state.with(cluster.state.progress().with(salting));
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard == 1 ? 76 : 77)));
+        assertThat(publish()).isFalse();
+
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, 77)));
+        assertThat(publish()).isTrue();
+        assertThat(cluster.state.progress().salting()).isEqualTo(salting);
     }
 
     @Test
