@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KeyErasureTest {
     private static final List<String> NODES = List.of("a", "b", "c");
     private static final long LISTENER = 0x0123_4567_89ab_cdefL;
-    private static final Duration ON_TIME = Duration.ofSeconds(15);
+    static final Duration ON_TIME = Duration.ofSeconds(15);
     private static final int MIDNIGHT = Minutes.firstOf(DAY + 1);
     private static final Event OLD = new Event(1, LISTENER, Minutes.startMillis(NOON), "x");
     private static final Event FIRST = new Event(2, 1, Minutes.startMillis(MIDNIGHT + 5), "x");

@@ -62,7 +62,7 @@ class OlderDayTest {
             for (String id : THREE) {
                 ledgers.start(id, new NoController());
             }
-            until(() -> !holdsOld(root));
+            Eventually.await("erasure", KeyErasureTest.ON_TIME, () -> !holdsOld(root));
 
             stopAll(ledgers);
             for (String id : THREE) {
@@ -110,7 +110,7 @@ class OlderDayTest {
             ledgers.stop("b");
             ledgers.stop("c");
             ledgers.setClock(HORIZON);
-            until(() -> !holdsOld(ledgers.directoryOf("a")));
+            Eventually.await("erasure", KeyErasureTest.ON_TIME, () -> !holdsOld(ledgers.directoryOf("a")));
 
             ledgers.start("b");
             ledgers.start("c");
