@@ -454,6 +454,18 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
 | `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |
 
+## A second reading of those two changes
+
+A model that had written neither held the two tables above against the tests' diffs.
+
+| Test | Finding |
+|---|---|
+| `KeyErasureTest`, `OlderDayTest` | The wait of 15 s is **restored** in both. |
+| `LoneCopyErasureTest.copiesThatErasedApart…` | It had been ported only for an older format's day. It is **restored** in `KeyErasureTest`, which now also looks for a listener in plain before the erasure. |
+| `VerdictContract` | It accepted `late` or `retry` from either judge. Each must now give its own answer, and the log's time must not go back. The chain's head is checked on both again. |
+| `LargeCapsTest.memoryAndDiskAreWhatIsPlannedForThem` | It was deleted without a note. `PlannedSizeTest` **restores** it for a packed slot. Only benchmarks check the disk, and the plays since a checkpoint. |
+| `FoldTest` | It stays **weaker:** no test shows that folders which 3.0.0 left folded wait for a node that cannot be called. |
+
 ## The controller's seeds
 
 | Test | Change | Why |

@@ -19,7 +19,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - `bench/planted/run` calls `acknowledge-before-sync` missed, in two of two runs. The checker does fail it, but because the cluster stops after the power cut, and not for lost events.
 - By reading, [H91](bugs/H91.md) may strike the new ledgers of an abandoned day too. An upgrade from 2.0.0 after a rescue in mid-split was not run.
 - Seen once: around a stop by SIGTERM, a node logged counter shards as damaged by `ClosedByInterruptException`. Its counts were the same after the restart.
-- Seen once, 4 s after a node's restart: Ratis logged `available = -1 < 0` while it answered a proposal. The cluster settled by itself, and the cause was not sought.
+- Seen once, 4 s after a node's restart: Ratis logged `available = -1 < 0` while it answered a proposal. By Ratis 3.3.0's code, a leader that steps down closes its count of pending requests while another thread may be returning a permit. It does no harm, since `MachineDriver` has answered the proposal by then.
 - Not run by the last testers of the core: over 12 nodes, overload, a steady clock that freezes, a rollback of all disks.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 
