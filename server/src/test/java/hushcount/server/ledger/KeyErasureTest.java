@@ -97,7 +97,8 @@ class KeyErasureTest {
     @Test
     void copiesThatErasedApartGoOnWithoutARestart() throws IOException {
         ledgers.network.cut((_, _) -> true);
-        until(() -> NODES.stream().noneMatch(node -> ledgers.copy(node, 1).orElseThrow().leader()));
+        until(() -> NODES.stream()
+                .noneMatch(node -> ledgers.copy(node, 1).orElseThrow().leader()));
         ledgers.setClock(MIDNIGHT + 60);
         until(() -> NODES.stream().allMatch(node -> liveKeys(node, DAY) == 0));
 

@@ -278,7 +278,11 @@ abstract class VerdictContract {
     private long headAfter(int listeners) {
         ledger.close();
         ledger = begin(Fixtures.origin(NOON, 0), chunks::add);
-        judge(T0, IntStream.rangeClosed(1, listeners).mapToObj(user -> new Event(user, 1, T0, "a")).toArray(Event[]::new));
+        judge(
+                T0,
+                IntStream.rangeClosed(1, listeners)
+                        .mapToObj(user -> new Event(user, 1, T0, "a"))
+                        .toArray(Event[]::new));
         judge(T0 + Minutes.MILLIS);
         return chunks.getLast().header().next().head();
     }
