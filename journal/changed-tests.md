@@ -452,7 +452,28 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `StoringPlannerTest` | `LeadPlannerTest`: an even start, a dead node, a broken and a left-out copy, and the warning about a failure |
 | `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
 | `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
-| `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |
+| `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot, within three eighths of the memory |
+| `LargeCapsTest.memoryAndDiskAreWhatIsPlannedForThem` | Deleted, since nothing is planned by the older tables. **No test compares `ListenerSize` with real slots;** [the benchmark does](sizing.md). |
+
+## A second reading of those two changes
+
+A model that had written neither held the two tables above against the tests' diffs.
+
+| Test | Finding |
+|---|---|
+| `KeyErasureTest`, `OlderDayTest` | The wait of 15 s is **restored** in both. |
+| `LoneCopyErasureTest.copiesThatErasedApart…` | It had been ported only for an older format's day. It is **restored** in `KeyErasureTest`, which now also looks for a listener in plain before the erasure. |
+| `VerdictContract` | It accepted `late` or `retry` from either judge. Each must now give its own answer, and the log's time must not go back. The chain's head is checked on both again. |
+| `LargeCapsTest.memoryAndDiskAreWhatIsPlannedForThem` | It was deleted without a note. `PlannedSizeTest` **restores** it for a packed slot. Only benchmarks check the disk, and the plays since a checkpoint. |
+| `FoldTest` | It stays **weaker:** no test shows that folders which 3.0.0 left folded wait for a node that cannot be called. |
+
+## The controller's seeds
+
+| Test | Change | Why |
+|---|---|---|
+| `SaltedNoiseTest.aValueTakesLittleMoreWorkOnADayOfManySalts` (R29, expected to fail) | Replaced by `SaltsUnderFaultsTest` | It asked for cheap values under 1,440 salts, which would change published bits. The fix is that changes of leaders make no salts. |
+| `ProposerTest`, two tests of a leader's tag | Replaced by `SaltGuardTest`'s tests of a rollback and of images of memory | Leaders draw no tags. |
+| `ControllerLeaderTest` | Its set-up sends one more report, and its counters report the seed | A new cluster draws a seed before it agrees on a minute. No assertion changed. |
 
 ## Rollups from the catalogue
 
@@ -465,3 +486,11 @@ A replica that is restarted with its load put off also has no state, logs entrie
 
 The fault checker's `PossiblyKnownKeys` now lets a known key that was not listed the day before be listed from 8.16 standard deviations on, where it demanded 10. That is the product's new lowest threshold for such a key.
 It does not work out the day's own height, which `ListingLadderIT` checks.
+
+## Three tests that raced on a busy machine
+
+| Test | Change | Why |
+|---|---|---|
+| `LedgerServiceTest.anExpiredDaysRowsLeaveTheSnapshot` | One more minute ends after the retention has passed. | No second snapshot can be taken at one entry, so the ledger asks again each minute. The test's clock stood still. |
+| `LedgerServiceTest.capsIdsAndTheChainSurviveASplitAMoveAndARescue` | The first two events may be `duplicate`. | It once saw none `counted`, most likely since its helper resends when the lead moves. The rows must still add up to 2. |
+| `SharedFilesTest.theOnlyCopyOutlivesItsDeletionUnderARunningNode` | The folder is moved away before it is emptied. | The node put the file back in mid-deletion, which failed the deletion. |

@@ -188,7 +188,7 @@ class RollupKeysTest implements Request.Reply {
                         false,
                         catalogue.id()))
                 .toList();
-        leader.judging.submit(new Request(rules, Minutes.startMillis(now), 0, 1, List.of(batch.finish()), this));
+        leader.judging.submit(new Request(rules, Minutes.startMillis(now), 0, List.of(batch.finish()), this));
         while (!proposed.isEmpty() || !leader.mailbox.isEmpty() || !leader.reads.isEmpty()) {
             if (proposed.isEmpty()) {
                 (leader.reads.isEmpty() ? leader.mailbox.remove() : leader.reads.removeFirst()).run();
