@@ -20,9 +20,9 @@ A listener has one *account* for the main key and one for each rollup.
 The rules read the plays of one key as a `PlayHistory`. An effect in the log also carries the key's price, as one of 64 steps, so
 that other copies can check the charge. Prices are not kept after that, since a charge needs only the price of its own key.
 
-A listener is *light* until it has spent 256 points, and all day if the caps have at most 1,000. It is then judged by 43-bit
+A listener is *light* until more than 256 of its plays have counted, and all day if the caps have at most 1,000. It is then judged by 43-bit
 fingerprints and exact minutes. A *heavy* listener is judged by 20-bit fingerprints and coarse minutes. The fingerprints grow by a bit
-each time the points double past 16,384, and by three if `per_key` is 1 or 2. The 256 points grow in step with them (`Precision`).
+each time the points double past 16,384, and by three if `per_key` is 1 or 2. The 256 plays grow in step with them (`Precision`).
 
 ### Coarse minutes lose nothing
 

@@ -105,10 +105,10 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
 
 **Speed, none of it tried**
 
-- Find the leader's cost with many light listeners first: `bench/run judging-once --kind ORDINARY`.
+- [store-speed.md](store-speed.md) has what has been tried since the figures above, and its own list.
 - [Recovery](recovery.md#what-remains) has its own list.
 - Both followers stay warm if there is room. Warming one would halve that cost, but elections would have to favour it.
 - A round waits for all slots, and its look-ups do not overlap with the judging of the round before.
-- Each entry is copied twice as it is encoded, and its buffers are new. Rows are not summed before they are logged.
+- Rows are not summed before they are logged.
 - `Outflow` cuts chunks by constants of the program. For rolling upgrades they must be in the day's rules.
 - On one core, opening slots competes with judging at the same urgency.

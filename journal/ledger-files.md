@@ -4,7 +4,7 @@
 listeners. A copy without a leader could erase only by judging its whole log ([N14](bugs/N14.md)). Once only the leader judges, the other copies need a store that takes committed effects cheaply, and from which
 any of them can open a slot in a fraction of a second.
 
-The package `ledger.files` says what the files are. This entry says why.
+The package `ledger.files` says what the files are. This entry says why. Its benchmark is now part of `judging-once`, and [store-speed.md](store-speed.md) has the later rule for checkpoints.
 
 ## Decisions
 

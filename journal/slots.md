@@ -1,5 +1,7 @@
 # A slot in memory
 
+This is the first version, whose benchmark is now part of `judging-once`. [store-speed.md](store-speed.md) has the later changes to its lists, indexes and filter.
+
 ## The problem
 
 A ledger that judges once needs a store with three uses. The leader searches it for each event. Every copy replays effects into it at each checkpoint, and must
