@@ -93,11 +93,12 @@ public final class CounterBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    /** Checkpoints run beside the rows, as they do in a node, and are part of the rows' time on one core. */
+    /** Each minute is saved before the next one's rows come, since a release waits for that. */
     private void count(LoneCounter counter, Rows rows) throws InterruptedException {
         double newShare = Math.min(1, (double) keys / minutes / rowsPerMinute);
         Histogram chunks = new Histogram(3);
         Histogram ends = new Histogram(3);
+        Histogram saves = new Histogram(3);
         long rowCpu = 0;
         long endCpu = 0;
         long started = serviceCpuNanos();
@@ -109,15 +110,19 @@ public final class CounterBenchmark implements Callable<Integer> {
             }
             int closing = minute;
             long sealed = cpuNanos(COUNTING);
+            long unsaved = cpuNanos(SAVING);
             ends.recordValue(nanos(() -> counter.publishThrough(closing)));
             rowCpu += sealed - opened;
             endCpu = Math.max(endCpu, cpuNanos(COUNTING) - sealed);
+            counter.awaitSaved();
+            saves.recordValue(Math.max(0, cpuNanos(SAVING) - unsaved));
         }
-        counter.awaitSaved();
         figures.put("row_all_in_cpu_ns", (double) (serviceCpuNanos() - started) / minutes / rowsPerMinute)
                 .put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
                 .put("row_saving_cpu_ns", (double) cpuNanos(SAVING) / minutes / rowsPerMinute)
                 .put("minute_end_cpu_ms_worst", endCpu / NANOS_PER_MILLI)
+                .put("save_cpu_ms_median", saves.getValueAtPercentile(50) / NANOS_PER_MILLI)
+                .put("save_cpu_ms_worst", saves.getMaxValue() / NANOS_PER_MILLI)
                 .put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
                 .put("row_ns_mean", chunks.getMean() / CHUNK_ROWS)
                 .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
