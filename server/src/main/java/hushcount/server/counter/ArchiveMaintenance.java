@@ -16,7 +16,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Looks after closed days in the background. Retention comes first, then archiving, repair and scrubbing. */
+/** Looks after the counters' files in the background. Retention comes first, then merging runs, archiving, repair and scrubbing. */
 final class ArchiveMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveMaintenance.class);
     private static final int MOST_LANES = 4;
@@ -84,6 +84,7 @@ final class ArchiveMaintenance implements AutoCloseable {
             }
             enforced = due;
         }
+        shards.forEach(shard -> shard.mergeRuns(view));
         shards.forEach(shard -> shard.confirmArchives(view));
         if (env.nanoTime() - nextArchiveNanos >= 0) {
             archive(shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), view);

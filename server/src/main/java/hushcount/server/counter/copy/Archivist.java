@@ -22,6 +22,10 @@ public final class Archivist {
         this.store = copy.store();
     }
 
+    public void mergeRuns(View view) {
+        store.mergeRuns(view);
+    }
+
     public boolean hasClosedDays(View view) {
         return !closedDays(view).isEmpty();
     }
@@ -104,6 +108,7 @@ public final class Archivist {
     private void archive(LiveDay day, View view) throws IOException {
         int number = day.identity().day();
         store.save(view);
+        store.mergeRuns(view);
         DayContents log = day.saved();
         if (log == null || day.compare(view) != Match.SAME || store.isDamaged(number)) {
             store.drop(number);

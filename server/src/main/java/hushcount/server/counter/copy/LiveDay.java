@@ -28,6 +28,9 @@ final class LiveDay implements AutoCloseable {
     /** Readers of the history never take it. */
     private final Lock lock = new ReentrantLock(true);
 
+    /** Each merge is tried once, so that a full disk is not written to again and again. */
+    private volatile int lastMergeMinute;
+
     LiveDay(DayTally tally, DayLog log) {
         this.tally = tally;
         this.log = log;
@@ -112,6 +115,22 @@ final class LiveDay implements AutoCloseable {
             DayContents contents = log.append(checkpoint);
             change(_ -> tally.saved(contents));
         }
+    }
+
+    /** Not before the minute is published, since other shards may still need the disk to save it. */
+    boolean hasRunsToMerge(View view) {
+        if (!log.hasRunsToMerge()) {
+            return false;
+        }
+        int saved = get(DayTally::savedMinute);
+        return saved > lastMergeMinute && saved < view.progress().nextMinute();
+    }
+
+    /** Never beside {@link #save}. */
+    void mergeRuns() throws IOException {
+        lastMergeMinute = get(DayTally::savedMinute);
+        DayContents contents = log.mergeRuns();
+        change(_ -> tally.saved(contents));
     }
 
     @Override

@@ -151,6 +151,27 @@ public final class ShardStore implements AutoCloseable {
         saveFailure = null;
     }
 
+    /** Merges the runs that the last release has left apart. The next checkpoint does so if this fails, and shows a lasting failure. */
+    void mergeRuns(View view) {
+        if (live.values().stream().anyMatch(day -> day.hasRunsToMerge(view))) {
+            mergeRunsNow(view);
+        }
+    }
+
+    private synchronized void mergeRunsNow(View view) {
+        for (LiveDay day : live.values()) {
+            try {
+                if (!isDamaged(day.identity().day()) && day.hasRunsToMerge(view)) {
+                    day.mergeRuns();
+                }
+            } catch (DamageException | InternalError e) {
+                noteDamage(day.identity().day(), e);
+            } catch (IOException e) {
+                LOG.warn("Counter shard {} cannot merge its runs: {}", shard, e.toString());
+            }
+        }
+    }
+
     public boolean hasUnsavedRelease(View view) {
         return live.values().stream().anyMatch(day -> day.hasUnsavedRelease(view));
     }

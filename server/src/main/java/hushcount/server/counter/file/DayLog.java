@@ -1,5 +1,6 @@
 package hushcount.server.counter.file;
 
+import hushcount.wire.ByteWriter;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -75,8 +76,39 @@ public final class DayLog implements AutoCloseable {
         return contents;
     }
 
-    /** Returns once the checkpoint would survive a power cut. After a failure it may be tried again. */
+    /**
+     * Returns once the checkpoint would survive a power cut. After a failure it may be tried again.
+     *
+     * <p>A release waits for a checkpoint of one minute, so a span which that minute completes is left to {@link #mergeRuns}, or
+     * else to the next checkpoint.
+     */
     public DayContents append(Checkpoint checkpoint) throws IOException {
+        Commit commit = checkpoint.commit();
+        return append(checkpoint, commit.stamps().size() == 1 ? commit.last() - 1 : commit.last());
+    }
+
+    /** Whether the last checkpoint has completed a span, and left it in several runs. */
+    public boolean hasRunsToMerge() {
+        DayContents saved = contents;
+        if (saved == null) {
+            return false;
+        }
+        int end = saved.commit().last() + 1;
+        return SPANS.stream()
+                .filter(span -> end % span == 0)
+                .anyMatch(span -> saved.sections(Kind.RUN).stream().filter(run -> run.first() >= end - span).count() > 1);
+    }
+
+    /** Merges the spans that are complete, in a checkpoint of no minutes. The log must not be empty. */
+    public DayContents mergeRuns() throws IOException {
+        Commit saved = Objects.requireNonNull(contents).commit();
+        var unchanged = new Commit(saved.identity(), saved.last(), saved.keyCount(), List.of(), saved.position());
+        Section noKeys = Section.of(Kind.KEYS, saved.last(), saved.last(), new ByteWriter());
+        return append(new Checkpoint(noKeys, List.of(), unchanged), saved.last());
+    }
+
+    /** Merges the spans that end by the minute {@code mergedThrough}. */
+    private DayContents append(Checkpoint checkpoint, int mergedThrough) throws IOException {
         DayContents before = contents;
         long start = before == null ? 0 : before.file().byteSize();
         if (before == null) {
@@ -93,7 +125,7 @@ public final class DayLog implements AutoCloseable {
             }
             SectionWriter writer = new SectionWriter(channel, start);
             writer.write(checkpoint.keys());
-            writeRuns(writer, before == null ? List.of() : before.sections(Kind.RUN), checkpoint);
+            writeRuns(writer, before == null ? List.of() : before.sections(Kind.RUN), checkpoint, mergedThrough);
             writer.join(ofKind(checkpoint, Kind.LISTINGS).toList());
             writer.join(ofKind(checkpoint, Kind.CANDIDATES).toList());
             writer.write(checkpoint.commit().toSection());
@@ -131,14 +163,14 @@ public final class DayLog implements AutoCloseable {
     }
 
     /** Writes the new runs, merged with each other and with saved ones wherever a span is now complete. */
-    private static void writeRuns(SectionWriter writer, List<Section> saved, Checkpoint checkpoint) throws IOException {
+    private static void writeRuns(SectionWriter writer, List<Section> saved, Checkpoint checkpoint, int mergedThrough) throws IOException {
         List<Section> runs = new ArrayList<>(saved);
         ofKind(checkpoint, Kind.RUN).forEach(runs::add);
         for (int from = 0, to; from < runs.size(); from = to) {
             int minute = runs.get(from).first();
             int span = SPANS.stream()
                     .filter(size -> minute / size * size + size - 1
-                            <= checkpoint.commit().last())
+                            <= mergedThrough)
                     .findFirst()
                     .orElse(1);
             to = from + 1;
