@@ -36,6 +36,10 @@ public final class CounterBenchmark implements Callable<Integer> {
     private static final String COUNTING = "counter";
     private static final String SAVING = "counter-saver";
     private static final double NANOS_PER_MILLI = 1e6;
+    private static final int MINUTES_BETWEEN_MERGES = 12;
+
+    /** On a real clock, a node has a whole minute to merge runs in the background. */
+    private static final Duration FOR_MERGES = Duration.ofSeconds(2);
 
     @Option(names = "--shards", description = "Counter shards on the node.")
     private int shards = 6;
@@ -116,6 +120,9 @@ public final class CounterBenchmark implements Callable<Integer> {
             endCpu = Math.max(endCpu, cpuNanos(COUNTING) - sealed);
             counter.awaitSaved();
             saves.recordValue(Math.max(0, cpuNanos(SAVING) - unsaved));
+            if ((minute + 1 - MIDNIGHT) % MINUTES_BETWEEN_MERGES == 0) {
+                Thread.sleep(FOR_MERGES);
+            }
         }
         figures.put("row_all_in_cpu_ns", (double) (serviceCpuNanos() - started) / minutes / rowsPerMinute)
                 .put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
