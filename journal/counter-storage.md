@@ -46,6 +46,19 @@ With everything cached the gap was smaller than I expected. The stronger reason 
 probes against 1,440. The benchmark's checkpoints each cover many minutes, which are merged before they are written; on the
 real clock all three tiers reach the log, so expect nearer 9 bytes a row.
 
+**Merges come after the release.** They used to be part of the checkpoint that completed a span, so every twelfth release waited for one. A merge is now a checkpoint of no minutes, which a background thread
+writes once that minute is published. If it has not by the next minute, that minute's checkpoint merges as before. These are three runs each of `bench/run counter --minutes 145 --rows 200000 --keys 3000000 --listed 5000`,
+at a load above 100, so they are processor times and not lags.
+
+| | With the checkpoint | Afterwards |
+|---|---|---|
+| The slowest save | 366 to 420 ms | 59 to 65 ms |
+| The median save | 8.7 to 8.9 ms | 8.4 to 8.7 ms |
+| Log bytes a row | 6.08 | 6.30 |
+
+The first measurements showed little or no gain, because the benchmark began the next minute at once, or after 2 s, and the merge was not done. It now waits for the merging thread. The median save, which builds the minute's run and syncs
+each shard's file, is untouched. Journalling rows as they arrive would shorten that, and has not been tried.
+
 A third layout, with only the last count in merged runs, was rejected on paper. A series would descend only where the key
 changed, and its reads would show whether the key was played.
 

@@ -1,5 +1,6 @@
 package hushcount.bench.counter;
 
+import java.time.Duration;
 import static hushcount.bench.counter.LoneCounter.MIDNIGHT;
 
 import hushcount.bench.Figures;
@@ -35,11 +36,10 @@ public final class CounterBenchmark implements Callable<Integer> {
     private static final int CHUNK_ROWS = 25_000;
     private static final String COUNTING = "counter";
     private static final String SAVING = "counter-saver";
+    private static final String MERGING = "counter-archives";
     private static final double NANOS_PER_MILLI = 1e6;
     private static final int MINUTES_BETWEEN_MERGES = 12;
-
-    /** On a real clock, a node has a whole minute to merge runs in the background. */
-    private static final Duration FOR_MERGES = Duration.ofSeconds(2);
+    private static final Duration QUIET = Duration.ofSeconds(1);
 
     @Option(names = "--shards", description = "Counter shards on the node.")
     private int shards = 6;
@@ -121,7 +121,7 @@ public final class CounterBenchmark implements Callable<Integer> {
             counter.awaitSaved();
             saves.recordValue(Math.max(0, cpuNanos(SAVING) - unsaved));
             if ((minute + 1 - MIDNIGHT) % MINUTES_BETWEEN_MERGES == 0) {
-                Thread.sleep(FOR_MERGES);
+                awaitMerges();
             }
         }
         figures.put("row_all_in_cpu_ns", (double) (serviceCpuNanos() - started) / minutes / rowsPerMinute)
@@ -135,6 +135,15 @@ public final class CounterBenchmark implements Callable<Integer> {
                 .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
                 .put("minute_end_ms_median", ends.getValueAtPercentile(50) / NANOS_PER_MILLI)
                 .put("minute_end_ms_worst", ends.getMaxValue() / NANOS_PER_MILLI);
+    }
+
+    /** On a real clock a node has a whole minute to merge runs in the background. This waits until that thread has gone quiet. */
+    private static void awaitMerges() throws InterruptedException {
+        long before;
+        do {
+            before = cpuNanos(MERGING);
+            Thread.sleep(QUIET);
+        } while (cpuNanos(MERGING) - before > 5 * NANOS_PER_MILLI);
     }
 
     /** Throws unless every sampled key reads as its exact count plus its noise. */
