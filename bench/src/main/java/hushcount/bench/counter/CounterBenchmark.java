@@ -1,6 +1,5 @@
 package hushcount.bench.counter;
 
-import java.time.Duration;
 import static hushcount.bench.counter.LoneCounter.MIDNIGHT;
 
 import hushcount.bench.Figures;
@@ -21,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,6 +1,5 @@
 package hushcount.server.counter.file;
 
-import hushcount.wire.ByteWriter;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,6 +10,7 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
 import hushcount.server.store.MappedFiles;
+import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -96,7 +96,10 @@ public final class DayLog implements AutoCloseable {
         int end = saved.commit().last() + 1;
         return SPANS.stream()
                 .filter(span -> end % span == 0)
-                .anyMatch(span -> saved.sections(Kind.RUN).stream().filter(run -> run.first() >= end - span).count() > 1);
+                .anyMatch(span -> saved.sections(Kind.RUN).stream()
+                                .filter(run -> run.first() >= end - span)
+                                .count()
+                        > 1);
     }
 
     /** Merges the spans that are complete, in a checkpoint of no minutes. The log must not be empty. */
@@ -163,14 +166,14 @@ public final class DayLog implements AutoCloseable {
     }
 
     /** Writes the new runs, merged with each other and with saved ones wherever a span is now complete. */
-    private static void writeRuns(SectionWriter writer, List<Section> saved, Checkpoint checkpoint, int mergedThrough) throws IOException {
+    private static void writeRuns(SectionWriter writer, List<Section> saved, Checkpoint checkpoint, int mergedThrough)
+            throws IOException {
         List<Section> runs = new ArrayList<>(saved);
         ofKind(checkpoint, Kind.RUN).forEach(runs::add);
         for (int from = 0, to; from < runs.size(); from = to) {
             int minute = runs.get(from).first();
             int span = SPANS.stream()
-                    .filter(size -> minute / size * size + size - 1
-                            <= mergedThrough)
+                    .filter(size -> minute / size * size + size - 1 <= mergedThrough)
                     .findFirst()
                     .orElse(1);
             to = from + 1;
