@@ -20,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -35,7 +36,10 @@ public final class CounterBenchmark implements Callable<Integer> {
     private static final int CHUNK_ROWS = 25_000;
     private static final String COUNTING = "counter";
     private static final String SAVING = "counter-saver";
+    private static final String MERGING = "counter-archives";
     private static final double NANOS_PER_MILLI = 1e6;
+    private static final int MINUTES_BETWEEN_MERGES = 12;
+    private static final Duration QUIET = Duration.ofSeconds(1);
 
     @Option(names = "--shards", description = "Counter shards on the node.")
     private int shards = 6;
@@ -93,11 +97,12 @@ public final class CounterBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    /** Checkpoints run beside the rows, as they do in a node, and are part of the rows' time on one core. */
+    /** Each minute is saved before the next one's rows come, since a release waits for that. */
     private void count(LoneCounter counter, Rows rows) throws InterruptedException {
         double newShare = Math.min(1, (double) keys / minutes / rowsPerMinute);
         Histogram chunks = new Histogram(3);
         Histogram ends = new Histogram(3);
+        Histogram saves = new Histogram(3);
         long rowCpu = 0;
         long endCpu = 0;
         long started = serviceCpuNanos();
@@ -109,20 +114,36 @@ public final class CounterBenchmark implements Callable<Integer> {
             }
             int closing = minute;
             long sealed = cpuNanos(COUNTING);
+            long unsaved = cpuNanos(SAVING);
             ends.recordValue(nanos(() -> counter.publishThrough(closing)));
             rowCpu += sealed - opened;
             endCpu = Math.max(endCpu, cpuNanos(COUNTING) - sealed);
+            counter.awaitSaved();
+            saves.recordValue(Math.max(0, cpuNanos(SAVING) - unsaved));
+            if ((minute + 1 - MIDNIGHT) % MINUTES_BETWEEN_MERGES == 0) {
+                awaitMerges();
+            }
         }
-        counter.awaitSaved();
         figures.put("row_all_in_cpu_ns", (double) (serviceCpuNanos() - started) / minutes / rowsPerMinute)
                 .put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
                 .put("row_saving_cpu_ns", (double) cpuNanos(SAVING) / minutes / rowsPerMinute)
                 .put("minute_end_cpu_ms_worst", endCpu / NANOS_PER_MILLI)
+                .put("save_cpu_ms_median", saves.getValueAtPercentile(50) / NANOS_PER_MILLI)
+                .put("save_cpu_ms_worst", saves.getMaxValue() / NANOS_PER_MILLI)
                 .put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
                 .put("row_ns_mean", chunks.getMean() / CHUNK_ROWS)
                 .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
                 .put("minute_end_ms_median", ends.getValueAtPercentile(50) / NANOS_PER_MILLI)
                 .put("minute_end_ms_worst", ends.getMaxValue() / NANOS_PER_MILLI);
+    }
+
+    /** On a real clock a node has a whole minute to merge runs in the background. This waits until that thread has gone quiet. */
+    private static void awaitMerges() throws InterruptedException {
+        long before;
+        do {
+            before = cpuNanos(MERGING);
+            Thread.sleep(QUIET);
+        } while (cpuNanos(MERGING) - before > 5 * NANOS_PER_MILLI);
     }
 
     /** Throws unless every sampled key reads as its exact count plus its noise. */
