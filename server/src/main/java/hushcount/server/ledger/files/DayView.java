@@ -38,7 +38,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         try {
             if (!forJudging) {
                 slot.ignoreIds();
-slot.expectShortLife();
+                slot.expectShortLife();
             }
             for (Run run : layout.runsFrom(files.firstRun())) {
                 for (Run.Section section : run.sectionsOf(range)) {

@@ -86,7 +86,8 @@ final class Prefetcher {
         Precision precision = precisions[keyIndex];
         for (int at = 0; at < count; at++) {
             int event = places[at];
-            long play = Head.fingerprinted(heads[at], precisions.length, keyIndex, Play.of(keyHashes[event], keyIndex, 0, 0));
+            long play = Head.fingerprinted(
+                    heads[at], precisions.length, keyIndex, Play.of(keyHashes[event], keyIndex, 0, 0));
             long hash = RecentPlays.indexHash(guesses[event], play, precision);
             long bucket = regions[at].playIndex.home(hash);
             plays[at] = play;

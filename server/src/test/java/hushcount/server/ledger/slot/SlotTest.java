@@ -84,13 +84,16 @@ class SlotTest {
             for (int at = 0; at < 19_000; at++) {
                 long key = at < 17_000 ? at : at < 18_000 ? 0 : at % 1_000;
                 TestEvent event = TestEvent.of(LISTENER, random.nextLong(), key, at / 20);
-                assertThat(repacked.judge(event)).isEqualTo(untouched.judge(event)).isEqualTo(model.judge(event, false));
+                assertThat(repacked.judge(event))
+                        .isEqualTo(untouched.judge(event))
+                        .isEqualTo(model.judge(event, false));
                 if (at % 500 == 0) {
                     repacked.repack(0, 1);
                 }
             }
             assertThat(repacked.log.toByteArray()).isEqualTo(untouched.log.toByteArray());
-            int shape = Head.listSize(Head.account(repacked.slots.getFirst().region().head(0), 0));
+            int shape = Head.listSize(
+                    Head.account(repacked.slots.getFirst().region().head(0), 0));
             assertThat(shape).isEqualTo(CompactList.shape(CompactList.words(shape), true));
         }
     }
