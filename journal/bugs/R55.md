@@ -9,4 +9,7 @@ The node lived, and gave every event its verdict in time.
 
 **Fix.** A look-up derives the noise of just the minutes that it asks for, in one walk through the tree. That gives the same bits, and its work depends on no count.
 
+**Again with version 4 of the estimator,** whose work for each region and day is ten times as large: the same look-up had no answer in 150 s. Regions times days are now limited to 250,000, so it is refused at once.
+All real regions over 400 days are 100,000.
+
 **Test.** `LargeReadIT.soIsOneWhoseKeysEachNeedTalliesOfTheirOwn`, whose request timed out without the fix.

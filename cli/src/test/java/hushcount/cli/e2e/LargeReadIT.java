@@ -81,6 +81,15 @@ class LargeReadIT {
     }
 
     @Test
+    void overAMonthSuchALookUpWouldTakeMinutesAndIsRefused() {
+        Api.Response answer =
+                analyst.query("/v1/counts", Map.of("since", "28d", "keys", keys(25_000, _ -> "t", key -> "r" + key)));
+
+        assertThat(answer.status()).isEqualTo(413);
+        assertThat(answer.body()).contains("values of region");
+    }
+
+    @Test
     void theLeastHeapTakesTheMostKeys() {
         List<Map<String, String>> keys = keys(MOST_KEYS, "%022d"::formatted, _ -> "US");
 

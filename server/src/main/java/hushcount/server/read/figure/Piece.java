@@ -79,6 +79,11 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
         return pieces;
     }
 
+    /** How many groups' estimators it needs. */
+    public int groups() {
+        return (askedKeys - (to - from)) / TALLIES_PER_GROUP;
+    }
+
     /** Runs of pieces that are asked for together. */
     public static List<List<Piece>> batches(List<Piece> pieces) {
         List<List<Piece>> batches = new ArrayList<>();

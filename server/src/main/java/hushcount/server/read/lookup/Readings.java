@@ -29,6 +29,9 @@ public final class Readings {
     /** Keys times the published counts that each needs. */
     static final int MOST_VALUES = 3 * Room.MOST_KEYS;
 
+    /** Groups of {@code estimate.by} times days. Each has tallies and an estimator, which cost as much as some tens of counts. */
+    private static final int MOST_GROUP_DAYS = Room.MOST_KEYS;
+
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_VALUES = 2000;
 
@@ -68,6 +71,12 @@ public final class Readings {
                     return Piece.cut(day, minutes(parts), keysOn(day)).stream();
                 })
                 .toList();
+        if (pieces.stream().mapToLong(Piece::groups).sum() > MOST_GROUP_DAYS) {
+            throw new Refusal(
+                    413,
+                    "The different values of %s, times the days, are more than 250,000. Check that no columns are swapped, or ask for fewer days."
+                            .formatted(String.join(" and ", shown.parameters().estimation().by())));
+        }
         List<List<Piece>> batches = Piece.batches(pieces);
         heapBytes = StopFigures.heapBytesOf(this.stops)
                 + batches.stream().mapToLong(Piece::heapBytesOf).max().orElse(0);
