@@ -9,8 +9,12 @@ import hushcount.server.view.LedgerShard;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -51,6 +55,7 @@ public final class LeaderFitness {
     private final IntFunction<Optional<Replica>> replicas;
     private final Heirs heirs;
     private final Supplier<LeadLoad> load;
+    private final AtomicInteger turns = new AtomicInteger();
     private volatile Promise promised = new Promise(0, 0, 0);
     private volatile long strainedNanos;
     private volatile long relievedNanos;
@@ -120,6 +125,14 @@ public final class LeaderFitness {
                 shard.id(),
                 lastIndex,
                 new Terms(Duration.ZERO, false, NEVER, shard.share(), load.get().ledShare()));
+    }
+
+    /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
+    List<String> heirsInTurn(LedgerShard shard) {
+        List<String> others = new ArrayList<>(shard.placement().target());
+        others.remove(self());
+        Collections.rotate(others, turns.getAndIncrement());
+        return others;
     }
 
     boolean wasJustRelieved() {
