@@ -75,7 +75,8 @@ public final class Readings {
             throw new Refusal(
                     413,
                     "The different values of %s, times the days, are more than 250,000. Check that no columns are swapped, or ask for fewer days."
-                            .formatted(String.join(" and ", shown.parameters().estimation().by())));
+                            .formatted(String.join(
+                                    " and ", shown.parameters().estimation().by())));
         }
         List<List<Piece>> batches = Piece.batches(pieces);
         heapBytes = StopFigures.heapBytesOf(this.stops)
