@@ -8,8 +8,8 @@ machine, with about 10,000 heavy or 402,000 light listeners. Differences under 5
 
 ## The run that took 11.5 times as long
 
-One earlier run with light listeners gave the leader 9,969 ns. The guess was an id filter that overfills. **That run was never reproduced, and its cause is not known.** Five more runs
-of that code and of a build just before it gave 1,222 to 1,750 ns. The guess is wrong for that day, which makes only 0.04 reads for 100 events.
+One earlier run with light listeners gave the leader 9,969 ns. The guess was an id filter that overfills. **That run was never reproduced, and its cause is not known.** Four more runs
+of that code and of a build just before it gave 1,263 to 1,750 ns. The guess is wrong for that day, which makes only 0.04 reads for 100 events.
 
 A filter could still overfill whenever checkpoints fell behind, and would then slow down a node that was already short of time. It now adds layers instead. `SlotTest` gives one twenty times its capacity.
 
@@ -48,7 +48,8 @@ cannot go under 13 KB, nor the lists under 2.5. So no coding reaches it while id
 
 ## Still to try
 
-- **Light listeners on real nodes are the worst gap:** three nodes that took 1.5 million events a second under 3.0.0 took 1.1 million.
+- **Light listeners on real nodes are the worst gap:** three nodes that took 1.5 million events a second under 3.0.0 took 1.09 and 1.17 million in two runs, with the machine three quarters idle.
+  Judging threads used 1.4 cores, counters 1.4, files 0.9, applying 0.8, the threads that take snapshots 0.7, and the collector 0.3. An untested guess is that the counters lag, admission follows them, and each snapshot reads a growing outbox.
 - Followers' work counts three times. In a profile of three nodes with light listeners, files took 620 ns, applying 440, and two warm followers 250, beside 560 for judging.
 - The judge works out again the hashes and addresses that fetching ahead had. Passing them on was estimated at 130 ns.
 - A warm copy replays each effect twice, and reads back the image that it has just written.
