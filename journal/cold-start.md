@@ -102,6 +102,6 @@ timed on, except in the second row. Times are seconds of user CPU.
 | A new node, to the end of a minute at 200,000 events a second | 42.1 | 38.2 |
 | The optimizing compiler's part of that | 9.3 | 10.0 |
 
-It was not adopted then, but [is now](recovery.md#a-faster-start). It gains about as much as the options above, and was not tried together with them. It is a file of 70 MB that fits one
+It was not adopted then, but [is now](ledger-recovery.md#a-faster-start). It gains about as much as the options above, and was not tried together with them. It is a file of 70 MB that fits one
 build of the JDK and one class path, so a release archive cannot bring it. Each machine would have to run a loaded cluster first, and again
 after every upgrade.

@@ -106,7 +106,7 @@ So checkpoints are the lever, and even without them and the snapshots a small sh
 **Speed, none of it tried**
 
 - [store-speed.md](store-speed.md) has what has been tried since the figures above, and its own list.
-- [Recovery](recovery.md#what-remains) has its own list.
+- [Recovery](ledger-recovery.md#what-remains) has its own list.
 - Both followers stay warm if there is room. Warming one would halve that cost, but elections would have to favour it.
 - A round waits for all slots, and its look-ups do not overlap with the judging of the round before.
 - Rows are not summed before they are logged.

@@ -1,92 +1,105 @@
-# Recovery
+# The ways out, and what running them found
 
-## The problem
+Withholding, `declare-lost` and `abandon-day` had unit tests and had never run on real processes. This records the
+decisions that running them needed, and the bugs. The tests ran on one shared machine, at loads of 40 to 350 on 32 cores.
 
-The ledger that [judges once](judging-once.md) can open its state in seconds, but nothing around it had been made for that. A start read the whole snapshot and replayed up to 256 MiB of log a shard.
-A copy that broke off began again. Admission was all or nothing, and leads went to cold copies. No wait had been measured.
+## Checking a ledger's survivor
 
-All figures here are single runs on a shared machine at a load of 60 to 170, whose cores gave a node about four fifths of their time. They show causes, and are no results.
-
-## Serving before the files are checked
-
-| Option | Verdict |
-|---|---|
-| Read everything first | 2.5 s for each GB on disk at 400 MB/s, and a node's disk holds about twelve times what it leads |
-| Check only sizes | Tried before: a damaged copy counted as sound |
-| **Serve, read in the background, and count as `starting` until then** | Chosen. Only the listeners' files wait, since each of their blocks is checked when it is used. The outbox is still read first. |
-
-That alone would keep a graceful restart from being whole for a minute. A restart adds no risk to files that nobody touched, so an orderly stop leaves a mark, which spares one start within ten minutes.
-The mark is void in a copied folder, and if any file is newer than it. The simulation's snapshots are below the 16 MiB from which the reading is put off, so only `StateFilesTest` covers this.
-
-The periodic read of a running replica had silently given up whenever the snapshot was replaced, which under load is every few seconds. It now follows the files into the next snapshot.
-
-## Catching up
-
-The plan was to fetch only the files that a member lacks. But every copy makes its own checkpoints under its own key, so a member that was away lacks *all* of the leader's files. Two things help instead:
-
-- The log is the difference. It is kept while it is under a quarter of the files' size, within the disk that logs had before.
-- Files are shared after a first copy. So a copy resumes, and one that outlasts the log is followed by a small one. Before, a shard whose copy took over a minute could have been copied for ever.
-
-Files are matched by their random names. Size and checksum are not enough: files that end in their own CRC can all have the same one.
-
-## Admission
+A survivor that lacks a published chunk is harmless to privacy, because counters refuse its chain. But it would go on
+acknowledging events that nobody will count. Nothing checked for that.
 
 | Option | Verdict |
 |---|---|
-| Refuse all events past a limit | A slow follower that becomes needed stops its shard until it has caught up. |
-| Admit during a share of each second | On paper it limits nothing: producers fill the leader's queue of 8 MiB in any opening. |
-| **A byte rate that halves eight times between the limit and twice the limit** | Chosen. It needs no estimate of the machine's speed. `ThrottleTest` shows it settle for followers from 0.5 to 30 MB/s. |
-| Slow a node's own leads for the debt of its followers | A node that catches up after a restart would delay events needlessly. Giving the debt the priority of verdicts has the same effect only when the core is full. |
+| Check when the operator asks | Not enough. Without a leader a restarted copy has applied only its snapshot, so a good survivor looks behind. |
+| Scan the survivor's log without applying it | Needs a second interpreter of the log. |
+| Put the published head in the order, and let the survivor check once it leads | Right in every case, but late: the order has made the other nodes delete their copies. |
+| **Both the first and the third** | Chosen. The first refuses only what is certainly wrong. |
 
-The first limit for overdue checkpoints, 32 MiB, was less than one checkpoint takes in, and throttled shards whose upkeep was only waiting for its turn.
+The first check also compares log lengths. With two disks emptied all three nodes are up, and naming an empty one as the
+survivor, a typing mistake, would have deleted the only good copy. The survivor's own check covers its range too: a copy
+that missed a split would judge its child's listeners a second time.
 
-## What the benchmark found
+## Who may read a backup
 
-**Nodes ran out of heap** a minute after a power cut, while the producers' queues kept them saturated. A follower queued the opening of all its slots at the lowest priority, and each opening keeps every later
-entry in the heap. That cause was found by reading, not in a dump. Now a shard has one such opening, which is given up once 16 MiB are kept for it, and a busy node warms no followers. The queues of the judging threads
-have one limit for the node. The next run, at a lower rate, had at most 439 MB of heap after a collection.
+An archive holds exact counts, and restoring after a lost controller needs the day's secret.
 
-| Four pinned nodes, about 0.1 GB led by each | Wait, s | Lag, s | Whole, s |
-|---|---|---|---|
-| Before the throttle and the heirs, at 124,000 events a second, with memory for only half the slots: one kill | 2.4 | 0.8 | 21 |
-| One kill after saturation | 3.9 | 0.9 | 19 |
-| A power cut | 21.6 | 11.7 | 19 |
-| A graceful restart | 2.0 | 0.5 | 14 |
-| A drain | 0.4 | 0.9 | Over 40 |
-| With them, at 250,000 a second and with memory to spare: a power cut | 20.0 | 17.0 | 22 |
-| A graceful restart | 0.7 | 0.7 | 19 |
-| With them, at 80,000 a second, 0.04 GB led: a graceful restart | 0.8 | 0.7 | 16 |
-| Then with memory for only about the led slots: one kill after saturation | 3.7 | 0.9 | 19 |
-| A second fault | 10.2 | 14.7 | 17 |
-| A drain, while all shards split | 3.6 | 1.3 | 24 |
+| Option | Verdict |
+|---|---|
+| Plain files for any operator token | Prometheus holds an operator token. It would be able to remove all noise. |
+| A fourth role | The files would still lie in the clear on a backup server, and its holder could restore a made-up day. |
+| Copy files on the nodes, by shell | No new surface, but 384 files on many machines, and no way back into the controller. |
+| **Sealed by the node, under a key derived from the cluster's** | Chosen. No new secret to keep, since an archive is useless without that key's digests anyway. |
 
-The nodes of the last four rows could not rank their threads.
+A restore cannot reuse noise. The day must lie behind the open day, comes back closed, and its archives must match its
+last publication. If the cluster has releases of that day, the backup must be the same, or have the same secret and end
+within the minutes that the witnesses showed to be lost.
 
-In the second power cut the nodes listened after 3 to 5 s, the controller had a leader after 6, and the ledgers started after 7. Their leaders had replayed after 11 s and were warm after 14 to 18, while the counters recounted the minute.
-Of a node's first 12.6 processor seconds, the compilers took 4.6, the counters 2.3, the main thread 1.2 and opening slots 0.7.
+## Bugs
 
-## A faster start
+Found by running:
 
-Three nodes of one cluster were killed and started together under load, each with other options, twice. Times are processor seconds.
+- **A full disk stopped ledgers for good.** With all three disks full, candidates failed to write their votes. Ratis then
+  ends the election's thread and leaves the replica a candidate. Four of six shards stayed leaderless after space came
+  back. The earlier test had failed only log writes. A candidate that asks for no votes is now restarted.
+- **`status` hid some lost shards for a moment.** Two of four were listed, so an operator who followed it rescued half.
+  The likely cause is a leader that had not yet noticed its lost majority; such a shard now counts as leaderless.
+- **`status` said that all was well with two nodes of three dead**, for the second until their leader noticed. It now
+  confirms its majority first.
+- **The first version of the survivor's check could be a dead end.** It refused when no counter knew the published head. If all
+  nodes stop before the counters' checkpoint, they can reach that head only through the lost ledger. The order now goes
+  out without a head, and the counters check the history as they replay it.
 
-| | The first 6 s, about until the controller has a leader | The first 12 s |
-|---|---|---|
-| No cache | 7.1, 6.4 | 13.8, 12.8 |
-| An AOT cache with profiles | 4.6, 4.8 | 11.9, 11.7 |
-| The same without its profiles | 4.5, 4.1 | 11.4, 10.3 |
+Found by reading, while writing the tests:
 
-So the cache saves about 2 s, and the profiles nothing that shows: they only move the optimizing compiler's work earlier. The file fits one JDK, so `hushcount train` makes it on the machine. It did not work on a machine
-with 125 GB, whose heap was too large for compressed pointers, so the heap is now kept within them.
+- **A split needed every member.** The child's first start waited for all three nodes, and a split happens up to a minute
+  after it is ordered. One death in that minute stopped releases. The gate exists because a replica may have forgotten its
+  past; a process that saw the child still unlisted has none, and now starts with the seed as its floor.
+- **Abandoning a day did not get past a lost counter shard.** Its new copy could never hold every closed day, so the move
+  never finished, no second copy came, and the next day was withheld too. Repair now goes on past such a move. The old
+  nodes stay listed until they are drained, since they may come back with the only archive.
+- **Digests from before a rescue could be published after it**, from rows that only the lost copies held. The survivor
+  would then never have matched. The controller now drops counters' reports made under an older view.
+- **`abandon-day` could delete the only durable copy of the last release**, which is in the ledgers until the counters'
+  next checkpoint. It now waits for that.
+- **One nearly full disk refused a third of all events** for as long as it led its shards. It now hands them over.
+- **A day with only refused events was never erased.** Erasure was tied to dropping a day's table, and refused events
+  are in the log without one.
+- **A rollback across a replacement was never repaired.** The roster survives outside the data directory and placements do
+  not, so shards were placed on a node that had left. Nobody waited for that node, so it never counted as gone.
+- **A node without a controller said nothing.** `status` needs the controller, so the log now gives the gate's reason.
 
-The optimizing compiler took 1.8 to 2.3 of the 4.2 to 4.8 s until a node listens, for code that runs once. At the lowest priority it took 0.4 to 0.6, since the JVM drops queued methods that no longer run.
-The starting thread now outranks it, for the same effect. Less than that is saved, since part of the work only comes later.
+## Wrong guesses
 
-## What remains
+- The first lost-ledger test killed two nodes of five and restarted a third. That stops the controller as well: a
+  restarted replica of five must hear from three others. It is the gate's stated price, and the test now empties disks.
+- On the test clock a growing cluster does not settle until a minute passes, because splits happen at seals.
 
-- A power cut takes over 15 s on one core. Counters recount up to a whole minute, and about a third of all time is compiling, which only a JDK that caches machine code will end.
-- A node's first TLS handshakes take up to 2 s, probably because the compilers outrank them. Holding the optimizing compiler back until the node has a view is untried.
-- Ledgers start only once the controller has a leader, and hold their own elections after that.
-- Elections do not favour a warm follower. A cold winner hands over only after a second of strain.
-- A node that gets SIGTERM without a maintenance mark hands its leads to followers that may be cold.
-- A split's child opens its slots from the files, though its parent had them in memory.
-- The background read is not paced, and was not measured on a slow disk.
+## The operator's guide, followed once
+
+Five nodes on one machine, with TLS, the real clock and 10,000 events a second. The certificates were renewed and each
+node restarted by the guide's loop, in 68 s. All 1,300,000 events were acknowledged, the slowest after 2.3 s. Then two
+nodes were killed: `declare-lost` for five shards and two drains published the withheld minute 25 s after its end. systemd
+and `ssh` were not part of it.
+
+Each restart then cost an election. A node now [hands its shards over](moves.md#stopping-a-node) first.
+
+## Five days on the test clock
+
+One node of three, with about 30,000 events a day and one day retained, measured 61 minutes after each midnight:
+
+| Day | Disk (MB) | Files | Open files | Mappings | Threads |
+|---|---|---|---|---|---|
+| 1 | 32.71 | 326 | 190 | 1,127 | 199 |
+| 3 | 32.74 | 328 | 190 | 1,121 | 192 |
+| 5 | 32.74 | 330 | 190 | 1,124 | 191 |
+
+The one more file a day is the day's verdict totals. The load is small, so this shows that nothing is kept
+per day, and says nothing about fragmentation at full scale.
+
+## Found by the last full runs
+
+- A leader's thread could log a batch that arrived just after a halt, on orders from just before it. Ingest now looks at the
+  view itself.
+- `status` could call the cluster settled between a node's return and the next round of planning. It now plans first.
+- The outbox's file names followed the locale, so with Arabic digits a drill never saw the first rows' file and went on too early.
+- Overlapping drains could leave a move unfinished for good. [moves.md](moves.md) has the cause.

@@ -4,6 +4,6 @@
 
 **Cause.** Followers applied at the lowest priority, so a saturated leader acknowledged far more than they had worked off. `status` showed nothing of that debt, and a takeover had to pay it.
 
-**Fix.** A growing backlog gets the priority of verdicts, and one over its limit slows the intake (`Throttle`). `status` and the metrics show it. [Recovery](../recovery.md#admission) has the choices and the waits.
+**Fix.** A growing backlog gets the priority of verdicts, and one over its limit slows the intake (`Throttle`). `status` and the metrics show it. [Recovery](../ledger-recovery.md#admission) has the choices and the waits.
 
 **Tests.** `ThrottleTest`, `PeerCapacityTest`, `CountingBacklogTest` and `FullNodesTest`. `bench/run recovery --faults kill_saturated` times it.

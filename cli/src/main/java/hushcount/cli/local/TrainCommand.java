@@ -26,7 +26,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Makes the JVM's ahead-of-time cache for nodes. journal/recovery.md has what it gains. */
+/** Makes the JVM's ahead-of-time cache for nodes. journal/ledger-recovery.md has what it gains. */
 @Command(
         name = "train",
         header = "Make this installation's nodes start faster.",
