@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import java.util.List;
 
 import hushcount.privacy.CapRule.Fit;
 import java.util.stream.IntStream;
@@ -42,7 +43,11 @@ public final class Admission {
     /** It differs from the main key's rule only in what fits and what is kept. */
     private final CapRule forPreferred;
     /** Without estimates, pacing still needs the main key's sample. */
-    private final TallyRule[] tallyRules;
+    private TallyRule[] tallyRules;
+
+    private final List<Rise> rises;
+    /** {@link #tallyRules} are those of the period that the event in hand would count in. */
+    private final TallyRule[][] tallyRulesByPeriod;
 
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
@@ -102,6 +107,7 @@ public final class Admission {
      * @param listenerHash evenly spread low bits, the same for all of the listener's events
      */
     public int count(int minute, long fingerprint, long listenerHash, Sink sink) {
+        chooseTallyRules(minute);
         if (paces) {
             ask(minute, 1 / mainRule().chance(capStates[0], minute), sink);
         }
@@ -141,6 +147,7 @@ public final class Admission {
         if (charged == 0) {
             return 0;
         }
+        chooseTallyRules(minute);
         boolean reserved = rules[0].activityLevels(charged) != rules[0].activityLevels(capState)
                 || samplesDelay(capState, charged, listenerHash)
                 || (tallyRules.length > 0 && tierOfCounted(0, charged, fingerprint, listenerHash) != TallyRule.NO_TIER);
@@ -148,7 +155,8 @@ public final class Admission {
     }
 
     /** Whether a refused event is in the sample. One that is not never will be. */
-    public boolean samplesRefusal(long fingerprint) {
+    public boolean samplesRefusal(int minute, long fingerprint) {
+        chooseTallyRules(minute);
         for (int index = 0; index < tallyRules.length; index++) {
             if (tierOfCapped(index, fingerprint) != TallyRule.NO_TIER) {
                 return true;
@@ -159,6 +167,7 @@ public final class Admission {
 
     /** Tallies a refused event, which is missing from every rollup too. Unless it was thinned, it adds to the demand. */
     public void sampleRefusal(int minute, long fingerprint, Sink sink) {
+        chooseTallyRules(minute);
         int mainTier = paces ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
         if (mainTier != TallyRule.NO_TIER && mainRule().fit(capStates[0], keyStates, minute) != Fit.FITS) {
             ask(minute, (double) tallyRules[0].stride(mainTier), sink);

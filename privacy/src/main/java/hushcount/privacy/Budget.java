@@ -26,9 +26,23 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
      * Keys that have one noise scale.
      *
      * @param sensitivity one listener's largest L2 norm on them, over the square root of their share of the budget
-     * @param keysTouched the most of them that one listener can add to
+     * @param keysTouched the most of them that one listener can add to before a {@link Rise}
+     * @param largestRise the largest factor by which their points may rise
      */
-    private record Part(double sensitivity, int keysTouched) {}
+    private record Part(double sensitivity, int keysTouched, int largestRise) {
+        Part(double sensitivity, int keysTouched) {
+            this(sensitivity, keysTouched, 1);
+        }
+
+        /** A key's error is convex in its scale, so that of any period is at most the sum of the two extremes'. */
+        SamplerError samplerError(double multiplier) {
+            double scale = multiplier * sensitivity;
+            SamplerError first = SamplerError.ofKeys(keysTouched * largestRise, scale);
+            return largestRise == 1
+                    ? first
+                    : first.plus(SamplerError.ofKeys(keysTouched * largestRise, scale * Math.sqrt(largestRise)));
+        }
+    }
 
     static Budget of(Parameters parameters) {
         return of(
@@ -49,7 +63,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                     ideal,
                     SamplerError.NONE,
                     parts.stream()
-                            .map(part -> Math.min(ideal * part.sensitivity, EXACT_SCALE))
+                            .map(part -> Math.min(ideal * part.sensitivity, EXACT_SCALE / Math.sqrt(part.largestRise)))
                             .toList());
         }
         double reserve = reserve(parts, epsilon, delta);
@@ -84,7 +98,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     private static SamplerError samplerError(List<Part> parts, double multiplier) {
         return parts.stream()
-                .map(part -> SamplerError.ofKeys(part.keysTouched, multiplier * part.sensitivity))
+                .map(part -> part.samplerError(multiplier))
                 .reduce(SamplerError.NONE, SamplerError::plus);
     }
 
@@ -95,8 +109,8 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (caps.selfSet() ? Activity.SHARE : 0)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
-            int points = key.caps().beside(caps).points();
-            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points));
+            Caps own = key.caps().beside(caps);
+            parts.add(new Part(Math.sqrt(own.points() / (key.share() * forKeys)), own.points(), own.largestRise()));
         }
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();
@@ -117,8 +131,11 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     private static List<Part> tallies(double share, boolean grouped, Caps caps, RuleVersions versions) {
         double ofAll = Tallies.shareOfAll(grouped);
-        Part overEveryone = new Part(
-                Tallies.NORM / Math.sqrt(share * ofAll), TallyRule.tiers(versions) * (caps.prefersKnownKeys() ? 2 : 1));
+        // A tally has a tree of its own in each period.
+        int trees = caps.largestRise() > 1
+                ? TallyRule.mostSampled(versions)
+                : TallyRule.tiers(versions) * (caps.prefersKnownKeys() ? 2 : 1);
+        Part overEveryone = new Part(Tallies.NORM / Math.sqrt(share * ofAll), trees);
         return grouped
                 ? List.of(
                         overEveryone,

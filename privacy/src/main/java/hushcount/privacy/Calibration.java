@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param scales the noise that a single release would have: for each of the parameters' keys, then as in {@link Budget}
  * @param floors for each of the parameters' keys, the least exact count at which it can be listed
  * @param preferredKeys null on a day that treats all keys alike
+ * @param rises of the caps so far. They alone are added during the day, and change nothing about earlier minutes.
  */
 public record Calibration(
         Parameters parameters,
@@ -22,7 +24,8 @@ public record Calibration(
         double anchorZ,
         List<Double> scales,
         List<Long> floors,
-        @Nullable PreferredKeys preferredKeys) {
+        @Nullable PreferredKeys preferredKeys,
+ List<Rise> rises) {
     private static final double HUNTED_KEYS = 0x1p48;
 
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
@@ -50,6 +53,12 @@ public record Calibration(
         Require.range("z", z, 1, 40);
         Require.range("anchorZ", anchorZ, 1, 40);
         Require.that(preferredKeys == null || PreferredKeys.suit(parameters.caps()), "these caps prefer no keys");
+        // Stored formats 1 to 3 have none.
+        rises = List.copyOf(Objects.requireNonNullElse(rises, List.of()));
+        Rise.requireRising(rises);
+        Require.that(
+                Rise.factorOf(rises, rises.size()) <= parameters.caps().largestRise(),
+                "the day's budget does not allow its caps to rise that far");
     }
 
     public Calibration(
@@ -59,7 +68,7 @@ public record Calibration(
             double anchorZ,
             List<Double> scales,
             List<Long> floors) {
-        this(parameters, levelShares, z, anchorZ, scales, floors, null);
+        this(parameters, levelShares, z, anchorZ, scales, floors, null, List.of());
     }
 
     public static Calibration of(Parameters parameters, RuleVersions versions) {
@@ -96,7 +105,41 @@ public record Calibration(
                 anchorZ,
                 scales,
                 floors,
-                PreferredKeys.suit(parameters.caps()) ? keys : null);
+                PreferredKeys.suit(parameters.caps()) ? keys : null, rises);
+    }
+
+    public Calibration withRises(List<Rise> newRises) {
+        return new Calibration(parameters, levelShares, z, anchorZ, scales, floors, preferredKeys, newRises);
+    }
+
+    /** The rises at which a key gets a new tree: all of them, unless it has points of its own or measures activity or delays. */
+    public List<Rise> risesOf(int keyIndex) {
+        boolean follows = !rises.isEmpty()
+                && (Tallies.isTally(keyIndex) ? keyIndex < Activity.KEY_INDEX : parameters.capsOf(keyIndex).selfSet());
+        return follows ? rises : List.of();
+    }
+
+    /** The caps of the main key or of a rollup in a minute. */
+    public Caps capsAt(int keyIndex, int minute) {
+        int factor = Rise.factorAt(rises, minute);
+        return factor == 1
+                ? parameters.capsOf(keyIndex)
+                : parameters.keys().get(keyIndex).caps().beside(parameters.caps().risen(factor));
+    }
+
+    /**
+     * A day without rises that stands in for one period in estimates: it has that period's caps, and the noise of all trees up
+     * to it. Nothing may be published under it.
+     */
+    public Calibration likePeriod(int period) {
+        List<Double> summed = new ArrayList<>(scales);
+        for (int keyIndex = 0; keyIndex < floors.size(); keyIndex++) {
+            for (int later = 1; later <= Math.min(period, risesOf(keyIndex).size()); later++) {
+                summed.set(keyIndex, StrictMath.hypot(summed.get(keyIndex), scale(keyIndex, later)));
+            }
+        }
+        Parameters risen = parameters.risen(Rise.factorOf(rises, period));
+        return new Calibration(risen, levelShares, z, anchorZ, summed, floors, preferredKeys, List.of());
     }
 
     /** Tells which main keys are preferred. Making one decodes the filter. */
@@ -111,15 +154,30 @@ public record Calibration(
     /** The standard deviation of a key's noise. */
     public double stddev(int keyIndex, int minute) {
         Objects.checkIndex(minute, Tree.MINUTES);
-        return scale(keyIndex) * Math.sqrt(Tree.covariance(levelShares, minute, minute));
+        return scale(keyIndex) * Math.sqrt(covariance(keyIndex, minute, minute));
     }
 
     /** The standard deviation of the difference between one key's noise at two minutes of the day. */
     public double stddevOfChange(int keyIndex, int from, int to) {
-        double variance = Tree.covariance(levelShares, from, from)
-                + Tree.covariance(levelShares, to, to)
-                - 2 * Tree.covariance(levelShares, from, to);
+        double variance = covariance(keyIndex, from, from) + covariance(keyIndex, to, to) - 2 * covariance(keyIndex, from, to);
         return scale(keyIndex) * Math.sqrt(variance);
+    }
+
+    /** In units of the key's first scale. A period's tree adds nothing before the period, and keeps its last value after it. */
+    private double covariance(int keyIndex, int first, int second) {
+        List<Rise> own = risesOf(keyIndex);
+        double sum = 0;
+        for (int period = Rise.periodAt(own, Math.min(first, second)); period >= 0; period--) {
+            int last = period < own.size() ? own.get(period).minute() - 1 : Tree.LEAVES;
+            sum += varianceFactor(keyIndex, period)
+                    * Tree.covariance(levelShares, Math.min(first, last), Math.min(second, last));
+        }
+        return sum;
+    }
+
+    /** Tallies keep their noise, and sample more sparsely instead. */
+    private int varianceFactor(int keyIndex, int period) {
+        return Tallies.isTally(keyIndex) ? 1 : Rise.factorOf(rises, period);
     }
 
     /** The least exact count at which a key can be listed. No count reaches a tally's. */
@@ -130,7 +188,7 @@ public record Calibration(
     /** The least published count at which a key, not a tally, becomes listed. */
     public long threshold(int keyIndex, int minute) {
         double deviations = (minute + 1) % Tree.ANCHOR_SPAN == 0 ? anchorZ : z;
-        return floors.get(keyIndex) + mostOnOneKey(keyIndex) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
+        return floors.get(keyIndex) + mostOnOneKey(keyIndex, minute) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
     }
 
     /** The same for one of the {@link KnownKeys}, in a minute in which they are tested. */
@@ -138,9 +196,13 @@ public record Calibration(
         return Math.max(1, (long) Math.ceil(deviations * stddev(keyIndex, minute)));
     }
 
-    /** The most that one listener can add to one key, which listing must allow for. */
+    /** The most that one listener can add to one key before any rise, which listing must allow for. */
     public int mostOnOneKey(int keyIndex) {
-        Caps caps = parameters.capsOf(keyIndex);
+        return mostOnOneKey(keyIndex, 0);
+    }
+
+    private int mostOnOneKey(int keyIndex, int minute) {
+        Caps caps = capsAt(keyIndex, minute);
         int weight = versions().rollupsHaveOwnCaps()
                 ? KeySpec.UNITS
                 : parameters.keys().get(keyIndex).shareUnits();
@@ -149,6 +211,11 @@ public record Calibration(
                 : caps.points();
         int most = (int) Math.min(caps.perKey(), affordable);
         return parameters.epsilon() >= Parameters.EXACT_EPSILON ? Math.min(most, EXACT_MOST_ON_ONE_KEY) : most;
+    }
+
+    /** The scale of a key's tree in one period of its {@link #risesOf}. */
+    public double scale(int keyIndex, int period) {
+        return scale(keyIndex) * Math.sqrt(varianceFactor(keyIndex, period));
     }
 
     public double scale(int keyIndex) {

@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a listener's next event fits the caps of the main key or of one rollup. Immutable, and it allocates nothing.
@@ -7,6 +8,9 @@ package hushcount.privacy;
  * at 0. {@code keyStates[i]} is the state, 0 to 65,535, of the event's key with index i. If {@link #fit} says that the
  * event fits, the caller stores {@link #charge}'s answer and, after that, each key's {@link #nextKeyState}. Minutes are
  * counted minutes of the day and may come in any order. Letting two keys share a state only tightens the caps.
+ *
+ * <p>After a {@link Rise} the state still counts in the day's first points, and an event's charge is divided by the factor of its
+ * minute.
  *
  * <p>Under the first cap rule, the main key's covers the rollups too, and weights each key's cost by its share.
  */
@@ -42,16 +46,25 @@ public final class CapRule {
 
     private final long budget;
     private final double ofDemand;
+    /** That of the last period, which is the largest. */
     private final int perKey;
     private final int perHour;
     private final boolean spaced;
     private final boolean exact;
-    private final boolean paced;
+    private final boolean selfSet;
     private final int firstKey;
     /** The weight of each key that the rule covers, from the first on. */
     private final int[] shares;
 
     private final Charges charges;
+    private final Period lastPeriod;
+
+    /** The caps from one {@link Rise} to the next. */
+    private record Period(int firstMinute, int factor, int perKey, boolean paced, @Nullable Period before) {
+        long discounted(long cost) {
+            return factor == 1 ? cost : Math.ceilDiv(cost, factor);
+        }
+    }
 
     /** The main key's rule. */
     public CapRule(Calibration calibration) {
@@ -74,15 +87,30 @@ public final class CapRule {
         Caps caps = parameters.capsOf(keyIndex);
         firstKey = keyIndex;
         budget = (long) (ofPoints * caps.points() * KeySpec.UNITS);
-        perKey = caps.perKey();
+        Period period = new Period(0, 1, caps.perKey(), caps.paced(), null);
+        for (Rise rise : calibration.rises()) {
+            Caps risen = calibration.capsAt(keyIndex, rise.minute());
+            int factor = Rise.factorAt(calibration.risesOf(keyIndex), rise.minute());
+            period = new Period(rise.minute(), factor, risen.perKey(), risen.paced(), period);
+        }
+        lastPeriod = period;
+        perKey = period.perKey;
         perHour = caps.perHour();
         spaced = caps.repeats() == Repeats.SPACED;
         exact = caps.repeats() == Repeats.EXACT && parameters.versions().rollupsHaveOwnCaps();
-        paced = caps.selfSet();
+        selfSet = caps.selfSet();
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
                 : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
         charges = new Charges(calibration.levelShares());
+    }
+
+    private Period periodAt(int minute) {
+        Period period = lastPeriod;
+        while (minute < period.firstMinute && period.before != null) {
+            period = period.before;
+        }
+        return period;
     }
 
     public Fit fit(long listener, int[] keyStates, int minute) {
@@ -92,10 +120,11 @@ public final class CapRule {
         for (int key = 1; key < shares.length; key++) {
             mostPlays = Math.max(mostPlays, plays(keyStates[firstKey + key]));
         }
-        if (mostPlays >= perKey) {
+        Period period = periodAt(minute);
+        if (mostPlays >= period.perKey) {
             return Fit.PER_KEY;
         }
-        if ((listener & SPENT_MASK) + cost(keyStates, minute) > budget) {
+        if ((listener & SPENT_MASK) + period.discounted(cost(keyStates, minute)) > budget) {
             return Fit.POINTS;
         }
         return perHour > 0 && eventsInHour(listener, minute / 60) >= perHour ? Fit.PER_HOUR : Fit.FITS;
@@ -104,19 +133,22 @@ public final class CapRule {
     /** {@link #fit}, after which {@link Pacing} may still refuse the event for want of points. */
     Fit pacedFit(long listener, int[] keyStates, int minute, long fingerprint) {
         Fit fit = fit(listener, keyStates, minute);
-        return paced && fit == Fit.FITS && !Pacing.keeps(chance(listener, minute), fingerprint, firstKey)
+        return selfSet && fit == Fit.FITS && !Pacing.keeps(chance(listener, minute), fingerprint, firstKey)
                 ? Fit.POINTS
                 : fit;
     }
 
     /** That {@link Pacing} keeps an event which fits. */
     double chance(long listener, int minute) {
-        return Pacing.chance(pacing(listener), ofDemand, spent(listener), budget, minute);
+        Period period = periodAt(minute);
+        return period.paced
+                ? Pacing.chance(pacing(listener), ofDemand, spent(listener) * period.factor, budget * period.factor, minute)
+                : 1;
     }
 
     /** The listener's state after so many events like this one have asked for their points, whether they get them or not. */
     long ask(long listener, int[] keyStates, int minute, double events) {
-        if (!paced || plays(keyStates[firstKey]) >= perKey) {
+        if (!selfSet || plays(keyStates[firstKey]) >= periodAt(minute).perKey) {
             return listener;
         }
         return asked(listener, (long) (events * cost(keyStates, minute)), minute);
@@ -128,7 +160,7 @@ public final class CapRule {
 
     /** How many levels of {@link Activity} the listener has reached; none under fixed caps. */
     int activityLevels(long listener) {
-        return paced ? Activity.levelsOf(Pacing.demand(pacing(listener))) : 0;
+        return selfSet ? Activity.levelsOf(Pacing.demand(pacing(listener))) : 0;
     }
 
     private static int pacing(long listener) {
@@ -137,7 +169,7 @@ public final class CapRule {
 
     /** The listener's state after an event that fits, given the key states from before it. */
     public long charge(long listener, int[] keyStates, int minute) {
-        long charged = listener + cost(keyStates, minute);
+        long charged = listener + periodAt(minute).discounted(cost(keyStates, minute));
         return perHour > 0 ? countInHour(charged, minute / 60) : charged;
     }
 
@@ -149,11 +181,11 @@ public final class CapRule {
         if (perHour > 0 || spent(listener) + KeySpec.UNITS > budget) {
             return 0;
         }
-        if (!paced) {
+        if (!selfSet) {
             return listener + KeySpec.UNITS;
         }
         // Pacing is strictest with an event of the day's first minute.
-        return chance(listener, 0) < 1 ? 0 : asked(listener, KeySpec.UNITS, minute) + KeySpec.UNITS;
+        return chance(listener, 0) < 1 ? 0 : asked(listener, KeySpec.UNITS, minute) + periodAt(minute).discounted(KeySpec.UNITS);
     }
 
     /** A key's state after an event that fits. Never 0. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param points the squared L2 norm of the listener's day
  * @param perKey the most events on one key
  * @param perHour the most events in one UTC hour, or 0 for no such cap
- * @param selfSetting null for caps that the operator has fixed; otherwise these are one day's, and listeners are paced
+ * @param selfSetting null for caps that the operator has fixed; otherwise these are one day's
  */
 public record Caps(
         int points,
@@ -26,7 +26,7 @@ public record Caps(
     public static final int MAX_PER_KEY_EXACT = 100;
     public static final int MAX_PER_HOUR = 2_047;
 
-    /** Self-set caps, as they are on a first day. */
+    /** The settings of self-set caps. {@link CapChooser} gives each day its own points; these complete fixed caps that name none. */
     public static final Caps DEFAULT = new Caps(120, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS);
 
     public Caps {
@@ -112,5 +112,26 @@ public record Caps(
 
     public boolean selfSet() {
         return selfSetting != null;
+    }
+
+    /** Whether listeners who head far past the points are thinned by {@link Pacing}. */
+    public boolean paced() {
+        return selfSetting != null && (selfSetting.fitting() == null || selfSetting.fitting().paced());
+    }
+
+    /** The largest factor by which the points may {@link Rise} within their day. */
+    public int largestRise() {
+        return selfSetting == null || selfSetting.fitting() == null ? 1 : selfSetting.fitting().largestRise();
+    }
+
+    /** The caps after a rise by this factor, as they would be on a day that had them from its start. */
+    Caps risen(int factor) {
+        SelfSetting setting = Objects.requireNonNull(selfSetting);
+        return new Caps(
+                points * factor,
+                Math.max(perKey, setting.perKeyFor(points * factor)),
+                0,
+                repeats,
+                setting.with(new Fitting(Boolean.getBoolean("pace"), 1)));
     }
 }

@@ -32,7 +32,7 @@ public record DayPlan(
         return Boolean.TRUE.equals(salted);
     }
 
-    /** Differs between plans that would publish differently, and says nothing about the secret. */
+    /** Differs between plans that would publish differently, and says nothing about the secret. Rises are left to the counters' digests. */
     public long fingerprint() {
         ByteBuffer numbers = ByteBuffer.allocate(2048).put(FINGERPRINT_DOMAIN).putInt(day);
         Parameters parameters = calibration.parameters();
@@ -66,6 +66,9 @@ public record DayPlan(
                 numbers.putInt(own.points()).putInt(own.perKey());
                 names.append(' ').append(own.repeats()).append(own.selfSet() ? " paced" : "");
             }
+        }
+        if (caps.selfSet() && (!caps.paced() || caps.largestRise() > 1)) {
+            names.append(" fitting ").append(caps.paced()).append(caps.largestRise());
         }
         if (knownKeys != null) {
             names.append(" known ").append(knownKeys);

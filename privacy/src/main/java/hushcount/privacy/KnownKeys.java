@@ -113,7 +113,7 @@ public final class KnownKeys {
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             if (fieldsOf(keyIndex).equals(fields)) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                Row row = new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index)));
+                Row row = new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index, Rise.periodAt(before.risesOf(index), Activity.MINUTE))));
                 kept.add(row);
                 rowBytes[keyIndex] += row.heapBytes();
                 if (kept.size() > MOST_IN_SET) {

@@ -99,6 +99,11 @@ public record Parameters(
         return new Parameters(epsilon, delta, lookups, kept, keys, estimation, newVersions);
     }
 
+    /** With the caps that hold after a {@link Rise} by this factor. */
+    public Parameters risen(int factor) {
+        return factor == 1 ? this : withCaps(caps.risen(factor));
+    }
+
     /** Empty if the budget is too small for these caps. */
     Optional<Parameters> tryCaps(Caps newCaps) {
         return Budget.canBeKept(epsilon, delta, newCaps, keys, estimation, versions)
@@ -118,7 +123,7 @@ public record Parameters(
 
     /** The most keys of all kinds that one listener can add to in a day, since each costs at least a point. */
     public int mostKeysTouched() {
-        return IntStream.range(0, keys.size()).map(key -> capsOf(key).points()).sum();
+        return IntStream.range(0, keys.size()).map(key -> capsOf(key).points() * capsOf(key).largestRise()).sum();
     }
 
     /** How many keys, from the main key on, have a {@link CapRule} and {@link Tallies} of their own. */

@@ -41,7 +41,15 @@ public final class TallyRule {
     private final long markUnits;
     private final long markReciprocal;
 
+    /** What a first play is charged, in thousandths of the day's first points. */
+    private final long pointUnits;
+
     public TallyRule(Parameters parameters, int keyIndex) {
+        this(parameters, parameters, keyIndex);
+    }
+
+    /** For a period that has these parameters after a {@link Rise}. The marks stay where the day's first caps put them. */
+    TallyRule(Parameters first, Parameters parameters, int keyIndex) {
         tiered = parameters.versions().talliesHaveTiers();
         int points = parameters.capsOf(keyIndex).points();
         long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
@@ -64,7 +72,9 @@ public final class TallyRule {
             nextTiers = IntStream.generate(() -> 1).limit(Tallies.NORM).toArray();
         }
         sampledBelow = LongStream.of(strides).map(each -> (1L << 32) / each).toArray();
-        markUnits = strides[COUNTED_TIER] * KeySpec.UNITS;
+        int firstPoints = first.capsOf(keyIndex).points();
+        pointUnits = (long) KeySpec.UNITS * firstPoints / points;
+        markUnits = (long) Math.ceilDiv(firstPoints, MOST_COUNTED) * KeySpec.UNITS;
         markReciprocal = Long.divideUnsigned(-1, markUnits);
     }
 
@@ -97,7 +107,7 @@ public final class TallyRule {
      */
     int tierOfCounted(int tallied, long fingerprint, long spentUnits, long listenerHash) {
         boolean sampled = tiered
-                ? sinceMark(spentUnits + (listenerHash & PHASE_MASK)) < KeySpec.UNITS
+                ? sinceMark(spentUnits + (listenerHash & PHASE_MASK)) < pointUnits
                 : tierOfCapped(tallied, fingerprint) != NO_TIER;
         return sampled ? COUNTED_TIER : NO_TIER;
     }

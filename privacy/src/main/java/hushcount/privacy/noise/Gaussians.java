@@ -24,6 +24,7 @@ final class Gaussians implements TreeNoise.Source {
     static final double LIMIT = 16.2;
 
     private static final byte NOISE_DOMAIN = 'N';
+    private static final byte RISE_DOMAIN = 'R';
     private static final int BLOCK = 16;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -46,6 +47,14 @@ final class Gaussians implements TreeNoise.Source {
     @SuppressWarnings("InsecureCryptoUsage") // Distinct counters go in, so this is CTR mode with random access.
     private static Cipher blockCipher() throws GeneralSecurityException {
         return Cipher.getInstance("AES/ECB/NoPadding");
+    }
+
+    /** Chooses the tree that a key gets at a rise of the caps by this factor, or for 1 its first. */
+    void select(byte[] key, int offset, int length, int factor) {
+        if (factor > 1) {
+            mac.update(ByteBuffer.allocate(5).put(RISE_DOMAIN).putInt(factor).array());
+        }
+        select(key, offset, length);
     }
 
     /** Chooses the key whose Gaussians follow. */

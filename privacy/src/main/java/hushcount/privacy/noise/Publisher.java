@@ -1,4 +1,5 @@
 package hushcount.privacy.noise;
+import hushcount.privacy.Rise;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
@@ -18,19 +19,22 @@ import java.util.Objects;
 public final class Publisher {
     public static final int NOT_LISTED = -1;
 
-    private final Calibration calibration;
+    /** With the rises of the salts. */
+ private Calibration calibration;
+
     private final Gaussians gaussians;
     private final TreeNoise tree;
     private final long[][] thresholds;
-    /** By key index: rounded noise is larger with a chance under 2⁻¹⁹⁰. */
+    /** By key index: before a rise, rounded noise is larger with a chance under 2⁻¹⁹⁰. */
     private final long[] largestNoise;
 
     private final double[] unscaled = new double[Tree.MINUTES];
     private final long[] noise = new long[Tree.MINUTES];
-    private Salts salts = Salts.NONE;
+    private Salts salts;
 
     public Publisher(DayPlan plan) {
         calibration = plan.calibration();
+        salts = Salts.NONE.withRises(calibration.rises());
         gaussians = new Gaussians(plan.secret(), plan.day());
         List<Double> shares = calibration.levelShares();
         tree = plan.hasSalts() ? new SaltedNoise(shares) : new UnsaltedNoise(shares);
@@ -42,19 +46,29 @@ public final class Publisher {
                 sum += Tree.weight(shares, level, minute);
             }
             heaviest = Math.max(heaviest, sum);
-            for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
-                thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
-            }
         }
+        setThresholds();
         double reach = heaviest * Gaussians.LIMIT;
         largestNoise = calibration.scales().stream()
                 .mapToLong(scale -> Math.round(scale * reach))
                 .toArray();
     }
 
-    /** Uses these salts from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
+    private void setThresholds() {
+        for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
+            for (int minute = 0; minute < Tree.MINUTES; minute++) {
+                thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
+            }
+        }
+    }
+
+    /** Uses these salts, and their rises in place of the plan's, from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
     public Publisher under(Salts newSalts) {
         salts = newSalts;
+        if (!salts.rises().equals(calibration.rises())) {
+            calibration = calibration.withRises(salts.rises());
+            setThresholds();
+        }
         return this;
     }
 
@@ -80,8 +94,8 @@ public final class Publisher {
     public int firstListed(byte[] key, int offset, int length, int first, int last, long exactCount) {
         int keyIndex = KeyCodec.keyIndex(key, offset);
         if (exactCount < calibration.floor(keyIndex)
-                || exactCount + largestNoise[keyIndex]
-                        <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex)) {
+                || (calibration.rises().isEmpty() && exactCount + largestNoise[keyIndex]
+                        <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex))) {
             return NOT_LISTED;
         }
         deriveNoise(key, offset, length, first, last);
@@ -103,7 +117,7 @@ public final class Publisher {
         if (Tallies.isTally(keyIndex)) {
             return Long.MAX_VALUE;
         }
-        boolean noisy = largestNoise[keyIndex] > 0;
+        boolean noisy = largestNoise[keyIndex] > 0 || !calibration.rises().isEmpty();
         if (noisy) {
             deriveNoise(key, offset, length, first, last);
         }
@@ -125,11 +139,20 @@ public final class Publisher {
 
     private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
-        gaussians.select(key, offset, length);
-        tree.derive(gaussians, salts, first, last, unscaled);
-        double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
-        for (int minute = first; minute <= last; minute++) {
-            noise[minute] = Math.round(scale * unscaled[minute]);
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        List<Rise> rises = calibration.risesOf(keyIndex);
+        // The total that each earlier period ended with stays in the count, with the very noise that was published.
+        long carried = 0;
+        for (int period = 0; period <= Rise.periodAt(rises, last); period++) {
+            int from = Math.max(first, Rise.firstMinuteOf(rises, period));
+            int through = Math.min(last, Rise.lastMinuteOf(rises, period));
+            gaussians.select(key, offset, length, Rise.factorOf(rises, period));
+            tree.derive(gaussians, salts, Math.min(from, through), through, unscaled);
+            double scale = calibration.scale(keyIndex, period);
+            for (int minute = from; minute <= through; minute++) {
+                noise[minute] = carried + Math.round(scale * unscaled[minute]);
+            }
+            carried += Math.round(scale * unscaled[through]);
         }
     }
 }

@@ -6,21 +6,25 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
+import hushcount.privacy.Rise;
 
 /**
  * Which salt each minute of a day has. A minute's salt follows from its <em>seed</em> and from those of the day's earlier
  * minutes, and minutes in a row with one seed share a salt. The caller must give other seeds to histories with other counts.
- * It never changes.
+ * It also has the day's {@link Rise}s so far, which are the only other thing that a history adds to the noise. It never changes.
  */
 public final class Salts {
     /** Of a day whose seeds are all 0. */
-    public static final Salts NONE = new Salts(new int[] {0}, new long[] {0}, 0);
+    public static final Salts NONE = new Salts(new int[] {0}, new long[] {0}, 0, List.of());
 
     private final int[] firstMinutes;
     private final long[] values;
     private final long lastSeed;
+    private final List<Rise> rises;
 
-    private Salts(int[] firstMinutes, long[] values, long lastSeed) {
+    private Salts(int[] firstMinutes, long[] values, long lastSeed, List<Rise> rises) {
+        this.rises = rises;
         this.firstMinutes = firstMinutes;
         this.values = values;
         this.lastSeed = lastSeed;
@@ -42,7 +46,7 @@ public final class Salts {
         }
         int runs = values.length;
         Require.range("a seed's minute", minute, firstMinutes[runs - 1], Tree.MINUTES - 1);
-        Salts longer = new Salts(Arrays.copyOf(firstMinutes, runs + 1), Arrays.copyOf(values, runs + 1), seed);
+        Salts longer = new Salts(Arrays.copyOf(firstMinutes, runs + 1), Arrays.copyOf(values, runs + 1), seed, rises);
         longer.firstMinutes[runs] = minute;
         longer.values[runs] = chain(values[runs - 1], minute, seed);
         return longer;
@@ -51,6 +55,14 @@ public final class Salts {
     /** Whether a next minute with this seed has a new salt. A minute that no ledger sealed by itself has the seed 0, and no events. */
     public boolean changeWith(long seed) {
         return seed != 0 && seed != lastSeed;
+    }
+
+    public Salts withRises(List<Rise> all) {
+        return new Salts(firstMinutes, values, lastSeed, List.copyOf(all));
+    }
+
+    public List<Rise> rises() {
+        return rises;
     }
 
     /** Each adds to the work of every later value. */
