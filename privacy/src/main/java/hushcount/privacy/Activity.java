@@ -28,6 +28,15 @@ public record Activity(List<Long> listeners, double stddev) {
     /** Sums over demands go up by this factor. */
     private static final double STEP = 1.2;
 
+    /** The heaviest listeners are mostly bots, and must not raise everyone's noise. */
+    private static final double IGNORED_LISTENERS = 0.005;
+
+    /** The noise in the number who ask for very much would count for thousands of points each. */
+    static final double IGNORED_STDDEVS = 2;
+
+    /** The same as {@link #STEP} where the sum decides caps. */
+    private static final double FINE_STEP = 1.05;
+
     /** Of a day that only a hint describes: what an event asks for, and the deviation of the logarithm of a demand. */
     private static final double POINTS_PER_EVENT = 1.8;
 
@@ -45,7 +54,12 @@ public record Activity(List<Long> listeners, double stddev) {
 
     /** Listeners who are as uneven as real ones, with this mean of events. */
     static Activity expected(int events, long listeners) {
-        double median = StrictMath.log(POINTS_PER_EVENT * events) - SPREAD * SPREAD / 2;
+        return withMeanDemand(POINTS_PER_EVENT * events, listeners);
+    }
+
+    /** The same with this mean of points asked for. */
+    static Activity withMeanDemand(double points, long listeners) {
+        double median = StrictMath.log(points) - SPREAD * SPREAD / 2;
         return new Activity(
                 IntStream.range(0, LEVELS)
                         .mapToDouble(level ->
@@ -74,6 +88,25 @@ public record Activity(List<Long> listeners, double stddev) {
 
     long everyone() {
         return listeners.getFirst();
+    }
+
+    /** So many of the heaviest listeners are left out where caps are chosen. */
+    double ignoredListeners() {
+        return Math.max(IGNORED_LISTENERS * everyone(), IGNORED_STDDEVS * stddev);
+    }
+
+    /** The sum over listeners of their demand, which for the ignored ones is cut off at that of the next heaviest. */
+    double demand(double ignored) {
+        return demandUpTo(demandOf(LEVELS - 1), ignored);
+    }
+
+    /** The same with each demand also cut off at so many points. */
+    double demandUpTo(double points, double ignored) {
+        double sum = 0;
+        for (double from = 0, to = 1; from < points; from = to, to *= FINE_STEP) {
+            sum += (Math.min(to, points) - from) * Math.max(0, askingFor(to) - ignored);
+        }
+        return sum;
     }
 
     /** About how many points all listeners together asked for, of each one's demand from the first figure to the second. */

@@ -36,7 +36,7 @@ public final class Admission {
     /** Whether the event's main key is among the day's {@link PreferredKeys}. The caller keeps such events' tallies apart. */
     public boolean preferred;
 
-    private final boolean paces;
+    private final boolean selfSet;
     private final boolean estimates;
     private final boolean measuresDelays;
     private final CapRule[] rules;
@@ -51,7 +51,7 @@ public final class Admission {
 
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
-        paces = parameters.caps().selfSet();
+        selfSet = parameters.caps().selfSet();
         estimates = parameters.estimation().enabled();
         measuresDelays = parameters.versions().measuresDelays();
         rules = IntStream.range(0, parameters.capRules())
@@ -63,9 +63,14 @@ public final class Admission {
             forPreferred = new CapRule(calibration, 0, 1, PreferredKeys.USUAL_DEMAND);
             rules[0] = new CapRule(calibration, 0, PreferredKeys.OPEN_SHARE, 1);
         }
-        tallyRules = IntStream.range(0, estimates ? rules.length : paces ? 1 : 0)
-                .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
-                .toArray(TallyRule[]::new);
+        rises = calibration.rises();
+        tallyRulesByPeriod = IntStream.rangeClosed(0, rises.size())
+                .mapToObj(period -> parameters.risen(Rise.factorOf(rises, period)))
+                .map(risen -> IntStream.range(0, estimates ? rules.length : selfSet ? 1 : 0)
+                        .mapToObj(keyIndex -> new TallyRule(parameters, risen, keyIndex))
+                        .toArray(TallyRule[]::new))
+                .toArray(TallyRule[][]::new);
+        tallyRules = tallyRulesByPeriod[0];
         capStates = new long[rules.length];
         keyStates = new int[parameters.keys().size()];
     }
@@ -93,7 +98,7 @@ public final class Admission {
      *     they refuse once they refuse whenever it comes again.
      */
     public Fit fit(int minute, int ownMinute, long fingerprint) {
-        int judgedMinute = paces ? Math.clamp(ownMinute, 0, minute) : minute;
+        int judgedMinute = selfSet ? Math.clamp(ownMinute, 0, minute) : minute;
         int keyState = keyStates[0];
         keyStates[0] = judgedMinute < minute ? rules[0].forEarlierMinute(keyState) : keyState;
         Fit fit = mainRule().pacedFit(capStates[0], keyStates, judgedMinute, fingerprint);
@@ -108,7 +113,7 @@ public final class Admission {
      */
     public int count(int minute, long fingerprint, long listenerHash, Sink sink) {
         chooseTallyRules(minute);
-        if (paces) {
+        if (selfSet) {
             ask(minute, 1 / mainRule().chance(capStates[0], minute), sink);
         }
         long uncharged = capStates[0];
@@ -166,12 +171,18 @@ public final class Admission {
     /** Tallies a refused event, which is missing from every rollup too. Unless it was thinned, it adds to the demand. */
     public void sampleRefusal(int minute, long fingerprint, Sink sink) {
         chooseTallyRules(minute);
-        int mainTier = paces ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
+        int mainTier = selfSet ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
         if (mainTier != TallyRule.NO_TIER && mainRule().fit(capStates[0], keyStates, minute) != Fit.FITS) {
             ask(minute, (double) tallyRules[0].stride(mainTier), sink);
         }
         for (int index = 0; index < tallyRules.length; index++) {
             tally(index, tierOfCapped(index, fingerprint), sink);
+        }
+    }
+
+    private void chooseTallyRules(int minute) {
+        if (tallyRulesByPeriod.length > 1) {
+            tallyRules = tallyRulesByPeriod[Rise.periodAt(rises, minute)];
         }
     }
 

@@ -77,7 +77,7 @@ public record Calibration(
 
     public static Calibration of(Parameters parameters) {
         int keys = parameters.keys().size();
-        double keysAtRisk = parameters.lookups() == Lookups.ANY ? HUNTED_KEYS : parameters.mostKeysTouched();
+        double keysAtRisk = parameters.lookups() == Lookups.ANY ? HUNTED_KEYS : parameters.mostKeysTouched() * (double) parameters.caps().largestRise();
         List<Double> scales = Budget.of(parameters).scales();
         boolean estimates = parameters.estimation().enabled();
         double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;

@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import java.util.List;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,10 +14,25 @@ import org.jspecify.annotations.Nullable;
  * so it costs no privacy.
  */
 public final class CapChooser {
+    /** A day whose traffic began later than this minute says only how heavy its listeners are at least. */
+    public static final int LATEST_START_OF_WHOLE_DAY = 6 * 60;
+
+    /** They suit an ordinary service, with some tens of events a listener. */
+    private static final int FIRST_POINTS = 240;
+
+    /**
+     * Listeners are paced only if the points refuse over this share of the demand. Pacing favours the start of a session over its
+     * end, which costs an ordinary day up to a tenth of its useful share. But caps this small would count nothing in the evening.
+     */
+    private static final double REFUSED_WHEN_PACED = 0.4;
+
+    /** The sampler's error must be paid for as if the caps had risen as far as they may. It gets this share of epsilon. */
+    private static final double MOST_EPSILON_FOR_RISES = 0.01;
+
     private static final int LEAST_POINTS = 48;
     private static final int MOST_POINTS = 64_000;
 
-    /** The points rise until they refuse this share of the demand. With pacing and {@code per_key}, that is about 30% of events. */
+    /** The points rise until they refuse this share of the demand. With {@code per_key}, that is about 30% of events. */
     private static final double REFUSED_FOR_ESTIMATES = 0.15;
 
     /**
@@ -32,15 +48,6 @@ public final class CapChooser {
     private static final double REFUSED_WHEN_FALLING = 0.1;
 
     private static final double HALF_A_LEVEL = Math.sqrt(2);
-
-    /** One key can then take about an eighth of a listener's points. */
-    private static final double POINTS_PER_SQUARED_PLAY = 7.5;
-
-    /** The heaviest listeners are mostly bots, and must not raise everyone's noise. */
-    private static final double IGNORED_LISTENERS = 0.005;
-
-    /** The noise in the number who ask for very much would count for thousands of points each. */
-    private static final double IGNORED_STDDEVS = 2;
 
     private static final double CONVINCING_STDDEVS = 8;
     private static final int CONVINCING_LISTENERS = 100;
@@ -62,6 +69,20 @@ public final class CapChooser {
      */
     public record Memory(long bytes, ToLongBiFunction<Parameters, Integer> bytesPerListener) {
         public static final Memory UNLIMITED = new Memory(Long.MAX_VALUE, (_, _) -> 0);
+
+        /** Takes each event to cost only one point, and the noise to hide some listeners. */
+        boolean holds(Parameters day, Activity activity) {
+            int points = day.caps().points();
+            double hidden = Activity.IGNORED_STDDEVS * activity.stddev();
+            double needed = 0;
+            long each = 0;
+            for (double from = 1; from < points; from *= STEP) {
+                long more = bytesPerListener.applyAsLong(day, (int) Math.min(points, Math.ceil(from * STEP))) - each;
+                needed += (activity.askingFor(from) + hidden) * more;
+                each += more;
+            }
+            return needed <= bytes;
+        }
     }
 
     /**
@@ -70,7 +91,11 @@ public final class CapChooser {
      * @param activity null if the day has no release at {@link Activity#MINUTE}
      * @param whole false if the cluster missed much of the day, whose listeners then seem lighter than they are
      */
-    public record Yesterday(Caps caps, @Nullable Activity activity, boolean whole) {}
+    public record Yesterday(Caps caps, List<Rise> rises, @Nullable Activity activity, boolean whole) {
+        public Yesterday(Caps caps, @Nullable Activity activity, boolean whole) {
+            this(caps, List.of(), activity, whole);
+        }
+    }
 
     private final Parameters settings;
     private final SelfSetting given;
@@ -88,12 +113,17 @@ public final class CapChooser {
         return given == null ? settings : new CapChooser(settings, given, memory).choose(yesterday);
     }
 
+    /** The same for a cluster's first day, if it has ample memory. */
+    public static Parameters firstDay(Parameters settings) {
+        return choose(settings, null, Memory.UNLIMITED);
+    }
+
     /** A day of self-set caps with at least as many points as could have been chosen for it. */
     static Parameters withMostPoints(Parameters day) {
         Parameters most = day;
         for (int step = Integer.highestOneBit(MOST_POINTS); step > 0; step /= 2) {
             Caps caps = most.caps();
-            int points = Math.clamp(MOST_POINTS, caps.points(), caps.points() + step);
+            int points = Math.clamp(MOST_POINTS / caps.largestRise(), caps.points(), caps.points() + step);
             most = day.tryCaps(new Caps(points, caps.perKey(), 0, caps.repeats(), caps.selfSetting()))
                     .orElse(most);
         }
@@ -106,23 +136,58 @@ public final class CapChooser {
         if (expected != null && (before == null || !expected.equals(before.expectedEvents()))) {
             Integer listeners = given.expectedListeners();
             Activity hint = Activity.expected(expected, listeners == null ? NOMINAL_LISTENERS : listeners);
-            return within(leastPointsFor(hint), listeners == null ? null : hint);
+            return pacedIfTooSmall(within(leastPointsFor(hint), listeners == null ? null : hint), hint);
         }
         if (yesterday == null) {
-            return settings;
+            return mayRise(within(FIRST_POINTS, null));
         }
-        int points = yesterday.caps.points();
+        int points = yesterday.caps.points() * Rise.factorAt(yesterday.rises, Activity.MINUTE);
+        boolean wasUnmeasured = yesterday.caps.largestRise() > 1;
         Activity activity = yesterday.activity;
         if (activity == null
                 || activity.everyone() < Math.max(CONVINCING_LISTENERS, CONVINCING_STDDEVS * activity.stddev())) {
-            return within(points, null);
+            Parameters same = within(points, null);
+            return wasUnmeasured ? mayRise(same) : with(same, new Fitting(wasFoundTooSmall(before), 1));
         }
+        // A first rise comes soon after the traffic begins, which may be long after the cluster did.
+        boolean whole = yesterday.whole
+                && (yesterday.rises.isEmpty() || yesterday.rises.getFirst().minute() <= LATEST_START_OF_WHOLE_DAY);
         // One quiet day, or an outage, must not leave the next with far too little.
-        double fallen = Math.max(
-                HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), yesterday.whole ? points / 2.0 : points);
+        double fallen =
+                Math.max(HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), whole ? points / 2.0 : points);
         double wanted =
                 Math.clamp(Math.max(leastPointsFor(activity), Math.min(points, fallen)), LEAST_POINTS, MOST_POINTS);
-        return within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity);
+        Parameters day = pacedIfTooSmall(
+                within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity), activity);
+        return wasUnmeasured && !whole && !day.caps().paced() ? mayRise(day) : day;
+    }
+
+    /** Plans of stored formats 2 and 3 were paced whatever the activity showed. */
+    private static boolean wasFoundTooSmall(@Nullable SelfSetting before) {
+        return before != null && before.fitting() != null && before.fitting().paced();
+    }
+
+    private Parameters pacedIfTooSmall(Parameters day, Activity activity) {
+        return with(day, new Fitting(day.caps().points() < pointsFor(activity, REFUSED_WHEN_PACED), 1));
+    }
+
+    private Parameters with(Parameters day, Fitting fitting) {
+        Caps caps = day.caps();
+        return day.withCaps(new Caps(caps.points(), caps.perKey(), 0, caps.repeats(), given.with(fitting)));
+    }
+
+    /** The day with caps that may rise as far as its budget can cheaply allow for. */
+    private Parameters mayRise(Parameters day) {
+        Caps caps = day.caps();
+        int points = Math.ceilDiv(caps.points(), Rise.POINTS_DIVISOR) * Rise.POINTS_DIVISOR;
+        return Rise.FACTORS.reversed().stream()
+                .filter(factor -> points * factor <= MOST_POINTS && day.versions().capsCanRise())
+                .map(factor -> new Caps(points, caps.perKey(), 0, caps.repeats(), given.with(new Fitting(false, factor))))
+                .flatMap(rising -> day.tryCaps(rising).stream())
+                .filter(rising -> Budget.of(rising).samplerError().cost(day.epsilon(), day.delta())
+                        <= MOST_EPSILON_FOR_RISES * day.epsilon())
+                .findFirst()
+                .orElse(day);
     }
 
     private double leastPointsFor(Activity activity) {
@@ -133,29 +198,20 @@ public final class CapChooser {
     }
 
     private static double pointsFor(Activity activity, double refusedShare) {
-        double ignored = Math.max(IGNORED_LISTENERS * activity.everyone(), IGNORED_STDDEVS * activity.stddev());
-        double granted = (1 - refusedShare) * demandUpTo(Activity.demandOf(Activity.LEVELS - 1), activity, ignored);
+        double ignored = activity.ignoredListeners();
+        double granted = (1 - refusedShare) * activity.demand(ignored);
         double points = 1;
-        while (points < MOST_POINTS && demandUpTo(points, activity, ignored) < granted) {
+        while (points < MOST_POINTS && activity.demandUpTo(points, ignored) < granted) {
             points *= STEP;
         }
         return Math.min(points, MOST_POINTS);
-    }
-
-    /** The sum over listeners of their demand, cut off at so many points. */
-    private static double demandUpTo(double points, Activity activity, double ignored) {
-        double sum = 0;
-        for (double from = 0, to = 1; from < points; from = to, to *= STEP) {
-            sum += (Math.min(to, points) - from) * Math.max(0, activity.askingFor(to) - ignored);
-        }
-        return sum;
     }
 
     /** The most points, up to those wanted, that the memory holds and that the budget can be calibrated for. */
     private Parameters within(double wanted, @Nullable Activity activity) {
         for (double points = wanted; points > LEAST_POINTS; points /= STEP) {
             Optional<Parameters> day = settings.tryCaps(capsWith(points));
-            if (day.isPresent() && (activity == null || bytesFor(day.get(), activity) <= memory.bytes)) {
+            if (day.isPresent() && (activity == null || memory.holds(day.get(), activity))) {
                 return day.get();
             }
         }
@@ -165,29 +221,6 @@ public final class CapChooser {
     private Caps capsWith(double wanted) {
         int points =
                 BigDecimal.valueOf(Math.round(wanted)).round(new MathContext(2)).intValue();
-        int perKey = Math.clamp(
-                Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)),
-                Caps.DEFAULT.perKey(),
-                Caps.MAX_PER_KEY_SPACED);
-        return new Caps(
-                points,
-                requireNonNullElse(given.perKey(), perKey),
-                0,
-                settings.caps().repeats(),
-                given);
-    }
-
-    /** Takes each event to cost only one point, and the noise to hide some listeners. */
-    private double bytesFor(Parameters day, Activity activity) {
-        int points = day.caps().points();
-        double hidden = IGNORED_STDDEVS * activity.stddev();
-        double bytes = 0;
-        long each = 0;
-        for (double from = 1; from < points; from *= STEP) {
-            long more = memory.bytesPerListener.applyAsLong(day, (int) Math.min(points, Math.ceil(from * STEP))) - each;
-            bytes += (activity.askingFor(from) + hidden) * more;
-            each += more;
-        }
-        return bytes;
+        return new Caps(points, given.perKeyFor(points), 0, settings.caps().repeats(), given.with(new Fitting(false, 1)));
     }
 }

@@ -35,6 +35,10 @@ public record Caps(
         Require.range("caps.per_key", perKey, 1, maxPerKey(repeats));
         Require.range("caps.per_hour", perHour, 0, MAX_PER_HOUR);
         Require.that(selfSetting == null || perHour == 0, "caps that set themselves have no caps.per_hour");
+        Fitting fitting = selfSetting == null ? null : selfSetting.fitting();
+        Require.that(
+                fitting == null || fitting.largestRise() == 1 || points % Rise.POINTS_DIVISOR == 0,
+                "caps that may rise need a multiple of " + Rise.POINTS_DIVISOR + " points");
     }
 
     public Caps(int points, int perKey, int perHour, Repeats repeats) {
@@ -132,6 +136,6 @@ public record Caps(
                 Math.max(perKey, setting.perKeyFor(points * factor)),
                 0,
                 repeats,
-                setting.with(new Fitting(Boolean.getBoolean("pace"), 1)));
+                setting.with(new Fitting(false, 1)));
     }
 }

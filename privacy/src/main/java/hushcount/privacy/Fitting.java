@@ -10,5 +10,6 @@ public record Fitting(boolean paced, int largestRise) {
     public Fitting {
         Require.that(
                 largestRise == 1 || Rise.FACTORS.contains(largestRise), "caps cannot rise by a factor of " + largestRise);
+ Require.that(!paced || largestRise == 1, "caps that may rise are not paced");
     }
 }

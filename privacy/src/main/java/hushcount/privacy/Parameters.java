@@ -123,7 +123,7 @@ public record Parameters(
 
     /** The most keys of all kinds that one listener can add to in a day, since each costs at least a point. */
     public int mostKeysTouched() {
-        return IntStream.range(0, keys.size()).map(key -> capsOf(key).points() * capsOf(key).largestRise()).sum();
+        return IntStream.range(0, keys.size()).map(key -> capsOf(key).points()).sum();
     }
 
     /** How many keys, from the main key on, have a {@link CapRule} and {@link Tallies} of their own. */

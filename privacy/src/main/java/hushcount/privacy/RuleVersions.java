@@ -26,6 +26,11 @@ public record RuleVersions(int capRule, int estimator) {
         return capRule >= 2;
     }
 
+    /** Deciding a {@link Rise} needs the delays, and estimates across one need each span's own refused share. */
+    boolean capsCanRise() {
+        return estimator >= 4;
+    }
+
     /** Under the first cap rule, rollups share the main key's points and tallies, and can refuse an event for it. */
     public boolean rollupsHaveOwnCaps() {
         return capRule >= 2;

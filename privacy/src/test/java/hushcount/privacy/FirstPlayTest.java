@@ -43,7 +43,7 @@ class FirstPlayTest implements Admission.Sink {
                 Fit fit = admission.fit(minute, minute - random.nextInt(Tree.MINUTES), id);
                 if (fit == Fit.FITS) {
                     admission.count(minute, id, hash, this);
-                } else if (admission.samplesRefusal(id)) {
+                } else if (admission.samplesRefusal(minute, id)) {
                     admission.sampleRefusal(minute, id, this);
                 }
                 if (quick != 0) {

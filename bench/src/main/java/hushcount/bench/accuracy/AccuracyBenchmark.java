@@ -1,4 +1,5 @@
 package hushcount.bench.accuracy;
+import java.util.List;
 
 import hushcount.bench.Figures;
 import hushcount.generator.Shape;
@@ -21,22 +22,38 @@ public final class AccuracyBenchmark implements Runnable {
     @Option(names = "--region-events", description = "The most events that are simulated of one region of a heavy day.")
     private double regionEvents = 1e9;
 
+    @Option(names = "--parts", split = ",", description = "sqlp, and the generator's days.")
+    private List<String> parts = List.of("sqlp", "playlists", "albums", "fans", "full-rate", "tidewell", "tidewell-fans");
+
     @Override
     public void run() {
         Figures figures = new Figures();
-        System.err.println("1/5 DP-SQLP's benchmark");
-        SqlpComparison.run(listeners, seed, figures);
-        System.err.println("2/5 the playlists day");
-        new DayComparison(Shape.PLAYLISTS.withListeners(listeners), seed).addTo(figures);
-        System.err.println("3/5 the albums day");
-        figures.put("albums_day", new DayComparison(Shape.ALBUMS.withListeners(listeners), seed).addTo(new Figures()));
-        System.err.println("4/5 the full-rate day");
-        HeavyDay fullRate = HeavyDay.of(Shape.FULL_RATE, seed, regionEvents);
-        figures.put("full_rate_useful_share", fullRate.second().usefulShare())
-                .put("full_rate_first_day_useful_share", fullRate.first().usefulShare())
-                .put("full_rate", fullRate.figures());
-        System.err.println("5/5 Tidewell's day");
-        figures.put("tidewell", HeavyDay.of(Shape.TIDEWELL, seed, regionEvents).figures());
+        for (String part : parts) {
+            System.err.printf("%d/%d %s%n", parts.indexOf(part) + 1, parts.size(), part);
+            switch (part) {
+                case "sqlp" -> SqlpComparison.run(listeners, seed, figures);
+                case "playlists" -> ordinary(Shape.PLAYLISTS).addTo(figures);
+                case "albums" -> figures.put("albums_day", ordinary(Shape.ALBUMS).addTo(new Figures()));
+                case "fans" -> figures.put("fans_day", ordinary(Shape.FANS).addTo(new Figures()));
+                case "full-rate" -> {
+                    HeavyDay fullRate = heavy(Shape.FULL_RATE);
+                    figures.put("full_rate_useful_share", fullRate.second().usefulShare())
+                            .put("full_rate_first_day_useful_share", fullRate.first().usefulShare())
+                            .put("full_rate", fullRate.figures());
+                }
+                case "tidewell" -> figures.put("tidewell", heavy(Shape.TIDEWELL).figures());
+                case "tidewell-fans" -> figures.put("tidewell_fans", heavy(Shape.TIDEWELL_FANS).figures());
+                default -> throw new IllegalArgumentException("--parts has no " + part);
+            }
+        }
         figures.print();
+    }
+
+    private DayComparison ordinary(Shape shape) {
+        return new DayComparison(shape.withListeners(listeners), seed);
+    }
+
+    private HeavyDay heavy(Shape shape) {
+        return HeavyDay.of(shape, seed, regionEvents);
     }
 }

@@ -1,4 +1,5 @@
 package hushcount.bench.accuracy;
+import hushcount.privacy.CapChooser;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -42,7 +43,7 @@ final class DayComparison {
     private final Simulation simulation;
 
     DayComparison(Shape shape, long seed) {
-        Parameters defaults = Parameters.DEFAULT;
+        Parameters defaults = CapChooser.firstDay(Parameters.DEFAULT);
         this.seed = seed;
         model = new Model(shape, seed).onDay(1);
         dayBefore = DayBefore.simulate(model.onDay(0), defaults, ~seed);
@@ -52,7 +53,7 @@ final class DayComparison {
                 .toList();
         Population population = new GeneratedPopulation(model);
         Parameters next = dayBefore.next();
-        firstDay = new Trial(defaults, population, seed);
+        firstDay = new Trial(Forecast.firstDay(model, EVENTS_FOR_CAPS, Parameters.DEFAULT), population, seed);
         secondDay = new Trial(next, population, seed);
         listed = new Trial(
                 new Parameters(
@@ -62,7 +63,7 @@ final class DayComparison {
         Parameters withSwitch = Forecast.dayAfter(
                 model.onDay(0),
                 EVENTS_FOR_CAPS,
-                defaults.withCaps(defaults.caps().preferringKnownKeys()));
+                CapChooser.firstDay(defaults.withCaps(defaults.caps().preferringKnownKeys())));
         preferring = new Trial(dayBefore.preferring(withSwitch, newTracks), population, seed);
         simulation = new Simulation(
                 population,

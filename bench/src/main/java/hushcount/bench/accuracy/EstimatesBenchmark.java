@@ -1,4 +1,5 @@
 package hushcount.bench.accuracy;
+import hushcount.privacy.Calibration;
 
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Forecast;
@@ -52,8 +53,8 @@ public final class EstimatesBenchmark implements Runnable {
         Population population = new GeneratedPopulation(new Model(shape, seed));
         Map<String, Trial> trials = new LinkedHashMap<>();
         settings(shape)
-                .forEach((name, parameters) ->
-                        trials.put(name, new Trial(parameters.withEpsilon(epsilon), population, seed)));
+                .forEach((name, calibration) ->
+                        trials.put(name, new Trial(calibration, population, seed)));
         Simulation simulation = new Simulation(population, 1, List.copyOf(trials.values()));
         Figures figures = new Figures().put("listeners", shape.listeners());
         trials.forEach((name, trial) -> figures.put(
@@ -67,12 +68,15 @@ public final class EstimatesBenchmark implements Runnable {
         return figures;
     }
 
-    private Map<String, Parameters> settings(Shape shape) {
-        Parameters fixed = Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED));
-        Map<String, Parameters> settings = new LinkedHashMap<>();
-        settings.put("first_day", Parameters.DEFAULT);
-        settings.put("second_day", Forecast.dayAfter(new Model(shape, seed), EVENTS_FOR_CAPS, Parameters.DEFAULT));
-        settings.put("first_estimator", fixed.withVersions(RuleVersions.FIRST));
+    private Map<String, Calibration> settings(Shape shape) {
+        Parameters defaults = Parameters.DEFAULT.withEpsilon(epsilon);
+        Model model = new Model(shape, seed);
+        Calibration first = Forecast.firstDay(model, EVENTS_FOR_CAPS, defaults);
+        Parameters fixed = defaults.withCaps(new Caps(120, 4, 0, Repeats.SPACED));
+        Map<String, Calibration> settings = new LinkedHashMap<>();
+        settings.put("first_day", first);
+        settings.put("second_day", Calibration.of(Forecast.dayAfter(model, EVENTS_FOR_CAPS, first.parameters())));
+        settings.put("first_estimator", Calibration.of(fixed, RuleVersions.FIRST));
         return settings;
     }
 }

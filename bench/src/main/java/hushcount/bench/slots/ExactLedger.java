@@ -36,7 +36,7 @@ final class ExactLedger {
         int countedKeys = 0;
         if (admission.fit(minute, minute, id) == CapRule.Fit.FITS) {
             countedKeys = admission.count(minute, id, GeneratedDay.listenerHash(event), sink);
-        } else if (admission.samplesRefusal(id)) {
+        } else if (admission.samplesRefusal(minute, id)) {
             admission.sampleRefusal(minute, id, sink);
         }
         for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {

@@ -1,4 +1,6 @@
 package hushcount.cli.plan;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.CapChooser;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -42,6 +44,12 @@ public record Forecast(
     public static Parameters dayAfter(Model model, int sampleEvents, Parameters today) {
         Audience audience = Audience.generated(model, sampleEvents);
         return Trial.dayAfter(today, audience.sample(), audience.scale(), 1);
+    }
+
+    /** The model's day as a cluster's first, with the rises that about so many of its events call for. */
+    public static Calibration firstDay(Model model, int sampleEvents, Parameters settings) {
+        Audience audience = Audience.generated(model, sampleEvents);
+        return Trial.withRises(CapChooser.firstDay(settings), audience.sample(), audience.scale(), 1);
     }
 
     /** Scores a trial that was among the simulation's boundings. */

@@ -1,4 +1,5 @@
 package hushcount.cli.plan;
+import hushcount.privacy.Calibration;
 
 import hushcount.formats.Minutes;
 import hushcount.generator.Model;
@@ -32,12 +33,12 @@ public final class RegionByRegion {
     }
 
     /** By setting. No region is simulated with more than about {@code mostEvents}. */
-    public static List<Forecast> measure(Model model, double mostEvents, List<Parameters> settings, long seed) {
+    public static List<Forecast> measure(Model model, double mostEvents, List<Calibration> settings, long seed) {
         int[] sizes = new int[model.shape().regions()];
         IntStream.range(0, model.shape().listeners()).forEach(listener -> sizes[model.regionOf(listener)]++);
         int most = Math.clamp((long) (mostEvents / model.shape().eventsPerListener()), 1, Integer.MAX_VALUE);
         List<RegionByRegion> scores = IntStream.range(0, settings.size())
-                .mapToObj(trial -> new RegionByRegion(trial, settings.get(trial)))
+                .mapToObj(trial -> new RegionByRegion(trial, settings.get(trial).parameters()))
                 .toList();
         for (int first = 0, end; first < sizes.length; first = end) {
             end = endOfRange(sizes, first, most);

@@ -2,7 +2,7 @@ package hushcount.cli.plan;
 
 import hushcount.formats.Minutes;
 import hushcount.generator.Model;
-import hushcount.privacy.Parameters;
+import hushcount.privacy.Calibration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ final class RegionSample {
     private final long[] ofAll;
 
     /** Runs the day of so many of these listeners, evenly spread. */
-    RegionSample(Model model, int[] listeners, int size, List<Parameters> settings, long seed) {
+    RegionSample(Model model, int[] listeners, int size, List<Calibration> settings, long seed) {
         Population population = new Some(model, listeners, size);
         trials = settings.stream()
                 .map(setting -> new Trial(setting, population, seed))

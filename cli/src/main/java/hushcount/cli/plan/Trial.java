@@ -1,4 +1,8 @@
 package hushcount.cli.plan;
+import hushcount.privacy.Rise;
+import hushcount.privacy.RiseChooser;
+import hushcount.privacy.Delays;
+import java.util.Optional;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -32,8 +36,8 @@ public final class Trial implements Bounding {
     /** By group, then {@link #series}, then minute. */
     private final AtomicLongArray tallies;
 
-    /** By level, then minute. */
-    private final AtomicLongArray activity = new AtomicLongArray(Activity.LEVELS * MINUTES);
+    /** By position among {@link RiseChooser#keys}, which begin with the levels of activity, and then by minute. */
+    private final AtomicLongArray activity = new AtomicLongArray(RiseChooser.keys().size() * MINUTES);
 
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
@@ -96,6 +100,7 @@ public final class Trial implements Bounding {
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
             admission.preferred = prefers(diary.key(event));
             recorder.minute = minute;
+            recorder.ownMinute = diary.ownMinute(event);
             recorder.key = diary.key(event);
             int countedKeys = 0;
             if (admission.fit(minute, diary.ownMinute(event), fingerprint) == CapRule.Fit.FITS) {
@@ -112,6 +117,7 @@ public final class Trial implements Bounding {
     /** Notes what the event in hand adds to the reserved keys. */
     private final class Recorder implements Admission.Sink {
         int minute;
+        int ownMinute;
         long key;
 
         @Override
@@ -126,9 +132,53 @@ public final class Trial implements Bounding {
             activity.incrementAndGet(level * MINUTES + minute);
         }
 
-        /** A forecast takes every event to be on time, and no count or estimate reads the delays. */
         @Override
-        public void sampleDelay() {}
+        public void sampleDelay() {
+            activity.incrementAndGet(Activity.LEVELS * MINUTES + minute);
+            int delayClass = Delays.classOf(ownMinute, minute);
+            if (delayClass != Delays.NOT_DELAYED) {
+                activity.incrementAndGet((Activity.LEVELS + 1 + delayClass) * MINUTES + minute);
+            }
+        }
+    }
+
+    /**
+     * A day under these parameters, with the rises that a cluster with ample memory would decide during it.
+     *
+     * @param scale how many real listeners each of the population's stands for
+     */
+    public static Calibration withRises(Parameters parameters, Population population, double scale, long seed) {
+        return parameters.caps().largestRise() == 1
+                ? Calibration.of(parameters)
+                : run(Calibration.of(parameters), population, scale, seed).plan.calibration();
+    }
+
+    /** A rise changes no earlier minute, so the day is run again after each one that it calls for. */
+    private static Trial run(Calibration day, Population population, double scale, long seed) {
+        Trial trial = new Trial(day, population, seed);
+        population.forEachDiary(
+                () -> trial, (_, diary) -> trial.bound(diary, new int[diary.size()], new boolean[diary.size()]));
+        return trial.nextRise(scale)
+                .map(rise -> run(day.withRises(rise.after(day.rises())), population, scale, seed))
+                .orElse(trial);
+    }
+
+    private Optional<Rise> nextRise(double scale) {
+        if (plan.calibration().parameters().caps().largestRise() == 1) {
+            return Optional.empty();
+        }
+        Publisher publisher = new Publisher(plan);
+        List<byte[]> keys = RiseChooser.keys();
+        long[][] series = new long[keys.size()][];
+        for (int position = 0; position < series.length; position++) {
+            series[position] = activity(position, scale);
+            publisher.publishSeries(keys.get(position), 0, keys.get(position).length, 0, MINUTES - 1, series[position]);
+        }
+        RiseChooser chooser = new RiseChooser(plan.calibration(), (position, minute) -> series[position][minute]);
+        return IntStream.range(0, MINUTES)
+                .mapToObj(release -> chooser.after(release, CapChooser.Memory.UNLIMITED))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     /**
@@ -137,10 +187,7 @@ public final class Trial implements Bounding {
      * @param scale how many real listeners each of the population's stands for
      */
     public static Parameters dayAfter(Parameters today, Population population, double scale, long seed) {
-        Trial trial = new Trial(today, population, seed);
-        population.forEachDiary(
-                () -> trial, (_, diary) -> trial.bound(diary, new int[diary.size()], new boolean[diary.size()]));
-        return trial.dayAfter(scale);
+        return run(Calibration.of(today), population, scale, seed).dayAfter(scale);
     }
 
     /** The same once this trial has bounded all of its population. */
@@ -161,11 +208,11 @@ public final class Trial implements Bounding {
         Parameters today = plan.calibration().parameters();
         return CapChooser.choose(
                 today,
-                new CapChooser.Yesterday(today.caps(), Activity.published(plan.calibration(), published), true),
+                new CapChooser.Yesterday(today.caps(), plan.calibration().rises(), Activity.published(plan.calibration(), published), true),
                 CapChooser.Memory.UNLIMITED);
     }
 
-    /** The exact running number of listeners who have reached a level of {@link Activity}. */
+    /** The exact running number of listeners who have reached a level of {@link Activity}, or past those, of sampled events. */
     long[] activity(int level, double scale) {
         long[] counts = IntStream.range(0, MINUTES)
                 .mapToLong(minute -> activity.get(level * MINUTES + minute))

@@ -85,7 +85,8 @@ public final class HeavyListening {
                         .toList(),
                 noise);
         int points = calibration.parameters().caps().points();
-        double spent = activity.demandBetween(0, Pacing.unthinnedShare(minute) * points);
+        double unthinned = calibration.parameters().caps().paced() ? Pacing.unthinnedShare(minute) : 1;
+        double spent = activity.demandBetween(0, unthinned * points);
         return activity.demandBetween(points, Activity.demandOf(Activity.LEVELS)) / spent;
     }
 

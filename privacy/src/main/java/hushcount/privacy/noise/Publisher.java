@@ -1,4 +1,5 @@
 package hushcount.privacy.noise;
+import java.util.stream.IntStream;
 import hushcount.privacy.Rise;
 
 import hushcount.privacy.Calibration;
@@ -89,11 +90,20 @@ public final class Publisher {
     /** The same for counts by position among some minutes, which must not fall. */
     void publishAt(byte[] key, int[] minutes, long[] counts) {
         Objects.checkFromToIndex(minutes[0], minutes[minutes.length - 1] + 1, Tree.MINUTES);
-        gaussians.select(key, 0, key.length);
-        tree.derive(gaussians, salts, minutes, unscaled);
-        double scale = calibration.scale(KeyCodec.keyIndex(key, 0));
-        for (int i = 0; i < minutes.length; i++) {
-            counts[i] += Math.round(scale * unscaled[minutes[i]]);
+        int keyIndex = KeyCodec.keyIndex(key, 0);
+        List<Rise> rises = calibration.risesOf(keyIndex);
+        for (int period = 0; period <= Rise.periodAt(rises, minutes[minutes.length - 1]); period++) {
+            int first = Rise.firstMinuteOf(rises, period);
+            int last = Rise.lastMinuteOf(rises, period);
+            int[] inPeriod = rises.isEmpty()
+                    ? minutes
+                    : IntStream.of(minutes).map(minute -> Math.clamp(minute, first, last)).toArray();
+            gaussians.select(key, 0, key.length, Rise.factorOf(rises, period));
+            tree.derive(gaussians, salts, inPeriod, unscaled);
+            double scale = calibration.scale(keyIndex, period);
+            for (int i = 0; i < minutes.length; i++) {
+                counts[i] += minutes[i] < first ? 0 : Math.round(scale * unscaled[inPeriod[i]]);
+            }
         }
     }
 

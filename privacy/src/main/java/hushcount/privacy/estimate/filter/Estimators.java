@@ -23,7 +23,7 @@ public final class Estimators {
             Estimator.Published tallies,
             Estimator.Published activity) {
         return calibration.versions().scalesBySpan()
-                ? new SpanEstimator(calibration, keyIndex, tallies, activity)
+                ? RisingEstimator.of(calibration, keyIndex, tallies, (period, converted) -> new SpanEstimator(period, keyIndex, converted, activity))
                 : new HalvesEstimator(calibration, firstMinute, keyIndex, tallies, activity);
     }
 

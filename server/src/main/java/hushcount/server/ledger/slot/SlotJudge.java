@@ -123,7 +123,7 @@ public final class SlotJudge {
         admission.preferred = preferred;
         admission.setPlays(0, history, minuteOfDay, priceSteps[0]);
         CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
-        if (fit != CapRule.Fit.FITS && (wasTallied || !admission.samplesRefusal(id))) {
+        if (fit != CapRule.Fit.FITS && (wasTallied || !admission.samplesRefusal(minuteOfDay, id))) {
             return verdictFor(fit);
         }
         if (!hasRoom) {

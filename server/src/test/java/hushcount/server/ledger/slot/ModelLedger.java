@@ -42,7 +42,7 @@ final class ModelLedger {
         List<String> reserved = new ArrayList<>();
         CapRule.Fit fit = admission.fit(event.minute(), event.ownMinute(), event.id());
         boolean fits = fit == CapRule.Fit.FITS;
-        boolean sampled = !fits && !wasTallied && admission.samplesRefusal(event.id());
+        boolean sampled = !fits && !wasTallied && admission.samplesRefusal(event.minute(), event.id());
         int countedKeys =
                 fits ? admission.count(event.minute(), event.id(), event.listenerHash(), Outcome.noting(reserved)) : 0;
         if (sampled) {

@@ -142,13 +142,13 @@ public final class ReferenceLedger {
         boolean fits = fit == CapRule.Fit.FITS;
         if (!keeps) {
             wouldChange = fits
-                    || (admission.samplesRefusal(event.id())
+                    || (admission.samplesRefusal(ofDay, event.id())
                             && !talliedAsCapped.containsKey(new Holder(day.day(), event.user(), "" + event.id())));
             return fits ? new Ruling(Verdict.COUNTED, minute) : new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
         }
         int countedKeys = fits ? admission.count(ofDay, event.id(), event.listenerHash(), sink) : 0;
         if (!fits
-                && admission.samplesRefusal(event.id())
+                && admission.samplesRefusal(ofDay, event.id())
                 && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute) == null) {
             admission.sampleRefusal(ofDay, event.id(), sink);
         }

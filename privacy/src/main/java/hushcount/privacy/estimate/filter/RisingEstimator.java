@@ -1,4 +1,8 @@
-package hushcount.privacy.estimate;
+package hushcount.privacy.estimate.filter;
+
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.Waypoints;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Rise;
@@ -14,9 +18,9 @@ import java.util.stream.IntStream;
  * to have had that period's caps. The tallies of earlier periods were sampled more densely, so they are converted to its strides.
  * An estimate reads no rise after its own minute, so a later rise leaves it as it was published.
  */
-public final class RisingEstimator implements Estimator {
+final class RisingEstimator implements Estimator {
     /** Makes the estimator over everyone for a day without rises. */
-    public interface Maker {
+    interface Maker {
         Estimator of(Calibration calibration, Published tallies);
     }
 
@@ -34,7 +38,7 @@ public final class RisingEstimator implements Estimator {
     }
 
     /** From the tallies over everyone. It calls the maker for each period before it returns. */
-    public static Estimator of(Calibration calibration, int keyIndex, Published tallies, Maker maker) {
+    static Estimator of(Calibration calibration, int keyIndex, Published tallies, Maker maker) {
         List<Rise> rises = calibration.rises();
         if (rises.isEmpty()) {
             return maker.of(calibration, tallies);
@@ -50,7 +54,7 @@ public final class RisingEstimator implements Estimator {
     }
 
     /** The minutes at which an estimate that ends at this one reads the tallies, beside those of an ordinary estimator. */
-    public static IntStream tallyMinutes(List<Rise> rises, int minute) {
+    static IntStream tallyMinutes(List<Rise> rises, int minute) {
         return IntStream.range(0, Rise.periodAt(rises, minute)).map(period -> Rise.lastMinuteOf(rises, period));
     }
 
