@@ -188,6 +188,11 @@ public record Calibration(
     /** The least published count at which a key, not a tally, becomes listed. */
     public long threshold(int keyIndex, int minute) {
         double deviations = (minute + 1) % Tree.ANCHOR_SPAN == 0 ? anchorZ : z;
+        if (parameters.capsOf(keyIndex).largestRise() > 1 && parameters.lookups() == Lookups.ANY) {
+            // This divides the normal tail by at least the number of choices.
+            double choices = Rise.weightedChoices(Rise.periodAt(rises, minute), minute);
+            deviations = Math.sqrt(deviations * deviations + 2 * StrictMath.log(choices));
+        }
         return floors.get(keyIndex) + mostOnOneKey(keyIndex, minute) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
     }
 

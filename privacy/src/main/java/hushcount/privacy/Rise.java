@@ -47,6 +47,19 @@ public record Rise(int minute, int factor) {
         return (period < rises.size() ? rises.get(period).minute : Tree.MINUTES) - 1;
     }
 
+    /**
+     * An adversary might time the rises to suit a key's noise, so listing must allow for every choice of them. This is the number
+     * of ways to have so many rises by a minute, over the share of listing's delta that they get together: a half for no rise, a
+     * quarter for one, and so on.
+     */
+    static double weightedChoices(int rises, int minute) {
+        double choices = 2;
+        for (int rise = 0; rise < rises; rise++) {
+            choices *= 2.0 * (minute - rise) / (rise + 1) * (FACTORS.size() - rise) / (rise + 1);
+        }
+        return choices;
+    }
+
     /** The rises with this one after them. */
     public List<Rise> after(List<Rise> earlier) {
         List<Rise> all = Stream.concat(earlier.stream(), Stream.of(this)).toList();

@@ -45,7 +45,7 @@ enum Bug {
                 right.anchorZ(),
                 scales,
                 right.floors(),
-                right.preferredKeys());
+                right.preferredKeys(), right.rises());
     }
 
     Calibration inLedger(Calibration right) {
