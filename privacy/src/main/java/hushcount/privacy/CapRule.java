@@ -138,6 +138,10 @@ public final class CapRule {
                 : fit;
     }
 
+    boolean affords(long spentUnits) {
+        return spentUnits <= budget;
+    }
+
     /** That {@link Pacing} keeps an event which fits. */
     double chance(long listener, int minute) {
         Period period = periodAt(minute);
