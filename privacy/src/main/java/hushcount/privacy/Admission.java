@@ -64,12 +64,7 @@ public final class Admission {
             rules[0] = new CapRule(calibration, 0, PreferredKeys.OPEN_SHARE, 1);
         }
         rises = calibration.rises();
-        tallyRulesByPeriod = IntStream.rangeClosed(0, rises.size())
-                .mapToObj(period -> parameters.risen(Rise.factorOf(rises, period)))
-                .map(risen -> IntStream.range(0, estimates ? rules.length : selfSet ? 1 : 0)
-                        .mapToObj(keyIndex -> new TallyRule(parameters, risen, keyIndex))
-                        .toArray(TallyRule[]::new))
-                .toArray(TallyRule[][]::new);
+        tallyRulesByPeriod = TallyRule.byPeriod(calibration, estimates ? rules.length : selfSet ? 1 : 0);
         tallyRules = tallyRulesByPeriod[0];
         capStates = new long[rules.length];
         keyStates = new int[parameters.keys().size()];

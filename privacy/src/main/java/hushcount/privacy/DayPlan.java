@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import java.util.List;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,15 @@ public record DayPlan(
 
     public DayPlan(int day, Calibration calibration, DaySecret secret) {
         this(day, calibration, secret, null);
+    }
+
+    public DayPlan withRises(List<Rise> rises) {
+        return new DayPlan(day, calibration.withRises(rises), secret, knownKeys, salted);
+    }
+
+    /** As it was before the day began. */
+    public DayPlan asFrozen() {
+        return withRises(List.of());
     }
 
     public boolean hasSalts() {

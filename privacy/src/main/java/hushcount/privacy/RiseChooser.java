@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 public final class RiseChooser {
     /** A release appears just after its minute has ended, so the next minute is open by then. */
-    private static final int MINUTES_AFTER_RELEASE = 2;
+    public static final int MINUTES_AFTER_RELEASE = 2;
 
     /** Caps rise only so long after the traffic began. By then the heavy listeners have spent their budget. */
     private static final int WATCHED_MINUTES = 256;
@@ -78,12 +78,26 @@ public final class RiseChooser {
                 && LEAST_STEP * Rise.factorAt(rises, release) <= day.parameters().caps().largestRise();
     }
 
+    /** Whether the listeners stand out from the noise. It reads only the first key, at the release. */
+    public boolean hasEnoughListeners(int release) {
+        return (double) value(0, release) >= convincingListeners(day, release);
+    }
+
+    private static double convincingListeners(Calibration day, int release) {
+        return Math.max(CONVINCING_LISTENERS, CONVINCING_STDDEVS * day.stddev(Activity.KEY_INDEX, release));
+    }
+
+    /** While a day has had fewer listeners than this, its caps rise only by noise of eight standard deviations. */
+    public static double fewestListeners(Calibration day) {
+        return IntStream.range(0, Tree.MINUTES).mapToDouble(release -> convincingListeners(day, release)).min().orElseThrow() / 2;
+    }
+
     /** The rise that a release calls for, if any. */
     public Optional<Rise> after(int release, CapChooser.Memory memory) {
-        Activity now = activityAt(release);
-        if (!isOpen(day, release) || now.everyone() < Math.max(CONVINCING_LISTENERS, CONVINCING_STDDEVS * now.stddev())) {
+        if (!isOpen(day, release) || !hasEnoughListeners(release)) {
             return Optional.empty();
         }
+        Activity now = activityAt(release);
         int minutes = 1;
         while (minutes <= WATCHED_MINUTES && value(0, release - minutes) >= LISTENERS_BEFORE_START * now.everyone()) {
             minutes++;

@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import java.util.List;
 
 import java.util.stream.IntStream;
 
@@ -25,6 +26,11 @@ public final class SampleAudit {
 
     private final CapRule[] rules;
     private final TallyRule[] tallyRules;
+    private final TallyRule[][] tallyRulesByPeriod;
+    private final List<Rise> rises;
+    /** A slot may be older than a rise, so this allows for any. {@link CapAudit} checks each charge by its minute. */
+    private final int leastCharge;
+
     private final boolean measuresDelays;
 
     public SampleAudit(Calibration calibration) {
@@ -32,9 +38,10 @@ public final class SampleAudit {
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
-        tallyRules = IntStream.range(0, parameters.estimation().enabled() ? rules.length : 0)
-                .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
-                .toArray(TallyRule[]::new);
+        tallyRulesByPeriod = TallyRule.byPeriod(calibration, parameters.estimation().enabled() ? rules.length : 0);
+        tallyRules = tallyRulesByPeriod[0];
+        rises = calibration.rises();
+        leastCharge = KeySpec.UNITS / parameters.caps().largestRise();
         measuresDelays = parameters.versions().measuresDelays();
     }
 
@@ -43,7 +50,7 @@ public final class SampleAudit {
         long spent = CapRule.spent(after);
         long charge = spent - CapRule.spent(before);
         int tallied = CapRule.tallied(after) - CapRule.tallied(before);
-        boolean isChargeRight = counted ? charge >= KeySpec.UNITS && rules[keyIndex].affords(spent) : charge == 0;
+        boolean isChargeRight = counted ? charge >= leastCharge && rules[keyIndex].affords(spent) : charge == 0;
         if (!isChargeRight || tallied < 0 || tallied > 1) {
             return IMPOSSIBLE;
         }
@@ -80,8 +87,8 @@ public final class SampleAudit {
     }
 
     /** Whether the event that led to this cap state may add 1 to this tier. */
-    public boolean mayTally(int keyIndex, int tier, boolean counted, long capState, long id, long listenerHash) {
-        TallyRule rule = tallyRules[keyIndex];
+    public boolean mayTally(int keyIndex, int tier, boolean counted, int minute, long capState, long id, long listenerHash) {
+        TallyRule rule = tallyRulesByPeriod[Rise.periodAt(rises, minute)][keyIndex];
         int talliedBefore = CapRule.tallied(capState) - (rule.usesUpCapacity(tier) ? 1 : 0);
         if (talliedBefore < 0) {
             return false;

@@ -52,15 +52,17 @@ public final class TallyRule {
     private final long pointUnits;
 
     public TallyRule(Parameters parameters, int keyIndex) {
-        this(parameters, parameters, keyIndex);
+        this(parameters, keyIndex, 1);
     }
 
-    /** For a period that has these parameters after a {@link Rise}. The marks stay where the day's first caps put them. */
-    TallyRule(Parameters first, Parameters parameters, int keyIndex) {
+    /** For the period after a {@link Rise} by this factor. The marks stay where the day's first caps put them. */
+    private TallyRule(Parameters parameters, int keyIndex, int factor) {
         tiered = parameters.versions().talliesHaveTiers();
         talliesFilling = parameters.versions().talliesFilling();
-        int points = parameters.capsOf(keyIndex).points();
-        long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
+        Caps caps = parameters.capsOf(keyIndex);
+        int ownFactor = caps.selfSet() ? factor : 1;
+        int points = caps.points() * ownFactor;
+        long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points() * factor, LEAST_POINTS), Tallies.NORM);
         if (tiered) {
             strides = LongStream.concat(
                             LongStream.of(Math.ceilDiv(points, MOST_COUNTED)),
@@ -80,10 +82,19 @@ public final class TallyRule {
             nextTiers = IntStream.generate(() -> 1).limit(Tallies.NORM).toArray();
         }
         sampledBelow = LongStream.of(strides).map(each -> (1L << 32) / each).toArray();
-        int firstPoints = first.capsOf(keyIndex).points();
-        pointUnits = (long) KeySpec.UNITS * firstPoints / points;
-        markUnits = (long) Math.ceilDiv(firstPoints, MOST_COUNTED) * KeySpec.UNITS;
+        pointUnits = KeySpec.UNITS / ownFactor;
+        markUnits = strides[COUNTED_TIER] * pointUnits;
         markReciprocal = Long.divideUnsigned(-1, markUnits);
+    }
+
+    /** By period of the day, and then by key index, for so many of them. */
+    static TallyRule[][] byPeriod(Calibration calibration, int keyIndexes) {
+        return IntStream.rangeClosed(0, calibration.rises().size())
+                .map(period -> Rise.factorOf(calibration.rises(), period))
+                .mapToObj(factor -> IntStream.range(0, keyIndexes)
+                        .mapToObj(keyIndex -> new TallyRule(calibration.parameters(), keyIndex, factor))
+                        .toArray(TallyRule[]::new))
+                .toArray(TallyRule[][]::new);
     }
 
     /** With the tier of filling events, if there is one. */

@@ -30,12 +30,14 @@ final class Attack {
         keys.addAll(game.delayKeys());
         List<Reading> with = game.play(0, 1, _ -> true, keys);
         List<Reading> without = game.play(0, 1, _ -> false, keys);
+        // The delays keep one tree all day.
+        Covariance ofDelays = calibration.rises().isEmpty() ? covariance : new Covariance(calibration.withRises(List.of()));
         double[] squaredShifts = new double[keys.size()];
         for (int key = 0; key < keys.size(); key++) {
             double[] moved = difference(with.get(key), without.get(key));
             if (Arrays.stream(moved).anyMatch(value -> value != 0)) {
                 double scale = calibration.stddev(KeyCodec.keyIndex(keys.get(key), 0), 0) / calibration.stddev(0, 0);
-                double[] weights = Arrays.stream(covariance.solve(moved))
+                double[] weights = Arrays.stream((key < scored ? covariance : ofDelays).solve(moved))
                         .map(weight -> weight / (scale * scale))
                         .toArray();
                 squaredShifts[key] = Covariance.dot(weights, moved, moved.length);

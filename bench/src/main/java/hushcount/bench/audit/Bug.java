@@ -1,4 +1,7 @@
 package hushcount.bench.audit;
+import hushcount.server.shuffle.outbox.TagRow;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Slice;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -21,7 +24,9 @@ enum Bug {
     /** Keys are listed one standard deviation above the floor. */
     LOW_THRESHOLD,
     /** The accountant takes a listener to add one event to the {@link Delays}, however many points the caps allow. */
-    DELAYS_PRICED_FOR_ONE_EVENT;
+    DELAYS_PRICED_FOR_ONE_EVENT,
+    /** The ledger's caps rise, but its seals do not say so, and the counter keeps the smaller noise. */
+    RISE_WITHOUT_NOISE;
 
     /** The plan that analysts are told of. */
     Calibration stated(Calibration right) {
@@ -54,6 +59,16 @@ enum Bug {
                 ? Calibration.of(right.parameters()
                         .withCaps(new Caps(caps.points() + 1, caps.perKey(), caps.perHour(), caps.repeats())))
                 : right;
+    }
+
+    /** A chunk's rows as the counter gets them. */
+    Slice onTheWay(Chunk chunk) {
+        Slice rows = new Slice(0, chunk.body(), 0, chunk.body().length);
+        if (this != RISE_WITHOUT_NOISE || !TagRow.isIn(rows)) {
+            return rows;
+        }
+        byte[] seal = TagRow.seal(chunk.header().from(), 1, chunk.header().next().sealedMinute(), 0, TagRow.tagOf(rows), 1).body();
+        return new Slice(0, seal, 0, seal.length);
     }
 
     Calibration inCounter(Calibration right) {

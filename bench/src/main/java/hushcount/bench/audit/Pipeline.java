@@ -99,7 +99,7 @@ final class Pipeline implements AutoCloseable {
     /** Closes all minutes before this one, and then judges the events. */
     void send(int minute, EventBatch... batches) {
         for (Chunk chunk : judge(minute, List.of(batches))) {
-            Slice rows = new Slice(0, chunk.body(), 0, chunk.body().length);
+            Slice rows = bug.onTheWay(chunk);
             counter.accept(
                     chunk.header().from(),
                     new DeltaFeed.Deltas(List.of(rows), chunk.header().next(), null));

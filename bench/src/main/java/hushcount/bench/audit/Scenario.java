@@ -1,4 +1,7 @@
 package hushcount.bench.audit;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Fitting;
+import hushcount.privacy.SelfSetting;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -21,6 +24,8 @@ enum Scenario {
     SELF_SET(Parameters.DEFAULT, 0),
     /** All keys are preferred, so the target can reach the points that are kept back. */
     PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
+    /** The caps rise fourfold. The target plays each track once before that, and spends the rest afterwards. */
+    RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 4)))), 0, 512),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
     SPACED_WITH_ROLLUP(
             Parameters.of(
@@ -58,14 +63,16 @@ enum Scenario {
     }
 
     Calibration calibration() {
+        int factor = parameters.caps().largestRise();
         return Calibration.of(parameters)
+                .withRises(factor == 1 ? List.of() : List.of(new Rise(minutes[minutes.length - 1], factor)))
                 .preferring(new PreferredKeys(Base64.getEncoder().encodeToString(new byte[] {-1})));
     }
 
     /** Enough that the last points can be spent one at a time. */
     int tracks() {
         Caps caps = parameters.caps();
-        return caps.points() / (caps.perKey() * caps.perKey()) + caps.perKey();
+        return caps.points() * caps.largestRise() / (caps.perKey() * caps.perKey()) + caps.perKey();
     }
 
     /** Each track is played once too often, one track after the other, going round the scenario's minutes. */

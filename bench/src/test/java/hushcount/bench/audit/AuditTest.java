@@ -65,6 +65,17 @@ class AuditTest {
         assertThat(selfSet.attack(Bug.NONE).shift()).isBetween(0.85 * selfSet.allowedShift(), selfSet.allowedShift());
     }
 
+    @Test
+    void aListenerWhoSpendsOnBothSidesOfARiseFitsTheBudgetOnlyIfTheNoiseRisesToo() {
+        Audit rising = new Audit(Scenario.RISING);
+        Audit.Outcome sound = rising.run(Bug.NONE, 8000, 1);
+        Audit.Outcome planted = rising.run(Bug.RISE_WITHOUT_NOISE, 8000, 1);
+System.out.println("AUDIT "+sound+planted+rising.allowedShift());
+        assertThat(rising.refutes(sound)).isFalse();
+        assertThat(sound.exactShift()).isGreaterThan(0.75 * rising.allowedShift());
+        assertThat(rising.refutes(planted)).isTrue();
+    }
+
     /** The answers are scipy's beta.ppf(risk, hits, trials - hits + 1). */
     @ParameterizedTest
     @CsvSource({

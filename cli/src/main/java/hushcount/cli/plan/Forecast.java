@@ -34,7 +34,7 @@ public record Forecast(
      */
     public static List<Forecast> of(Population population, double scale, List<Parameters> settings, long seed) {
         List<Trial> trials = settings.stream()
-                .map(setting -> new Trial(setting, population, seed))
+                .map(setting -> new Trial(Trial.withRises(setting, population, scale, seed), population, seed))
                 .toList();
         Simulation simulation = new Simulation(population, scale, trials);
         return trials.stream().map(trial -> of(simulation, trial)).toList();

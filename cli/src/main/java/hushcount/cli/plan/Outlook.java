@@ -1,4 +1,5 @@
 package hushcount.cli.plan;
+import hushcount.formats.Minutes;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -24,8 +25,9 @@ record Outlook(
         return forecast.parameters();
     }
 
+    /** Those that the day ends with. */
     Caps caps() {
-        return forecast.parameters().caps();
+        return calibration.capsAt(0, Minutes.PER_DAY - 1);
     }
 
     /** Analysts read both columns, so both count alike. Without estimates the two shares are the same. */

@@ -46,7 +46,8 @@ final class Projection {
     private Projection(Audience audience, List<Parameters> settings) {
         scale = audience.scale();
         trials = settings.stream()
-                .map(setting -> new Trial(setting, audience.sample(), NOISE_SEED))
+                .map(setting -> Trial.withRises(setting, audience.sample(), scale, NOISE_SEED))
+                .map(day -> new Trial(day, audience.sample(), NOISE_SEED))
                 .toList();
         List<Bounding> boundings = new ArrayList<>(trials);
         boundings.add((diary, _, fits) -> Arrays.fill(fits, 0, diary.size(), true));

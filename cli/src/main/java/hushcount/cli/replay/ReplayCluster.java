@@ -1,4 +1,6 @@
 package hushcount.cli.replay;
+import hushcount.privacy.RiseChooser;
+import hushcount.privacy.Calibration;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
@@ -34,7 +36,14 @@ final class ReplayCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<KeySpec> keys;
     private final CompletableFuture<Void> failure;
+    private final double fewestEventsForRise;
     private int clock;
+
+    /** Of the clock's day. */
+    private long eventsSent;
+
+    /** Whether the caps of the clock's day could rise at any release from now on. */
+    private boolean awaitsRises;
 
     interface Task {
         void run() throws IOException;
@@ -43,6 +52,9 @@ final class ReplayCluster implements AutoCloseable {
     ReplayCluster(Settings settings, int firstDay, long events) throws IOException {
         keys = settings.privacy().keys();
         clock = Minutes.firstOf(firstDay);
+        fewestEventsForRise = settings.privacy().caps().selfSet()
+                ? RiseChooser.fewestListeners(Calibration.of(settings.privacy()))
+                : Double.POSITIVE_INFINITY;
         LocalCluster.Builder builder = LocalCluster.temporary()
                 .nodes(1)
                 .settings(new Settings(settings.privacy(), settings.lateness(), EARLINESS, 0))
@@ -86,12 +98,40 @@ final class ReplayCluster implements AutoCloseable {
             moveClock(minute.number);
             spool.sendTo(uploader, minute);
             uploader.flush().join();
+            noteSent(minute.events);
         }
         moveClock(days.lastMinute() + 1);
     }
 
+    private void noteSent(long events) {
+        if ((double) eventsSent < fewestEventsForRise && (double) (eventsSent + events) >= fewestEventsForRise) {
+            awaitsRises = privacyOf(Minutes.day(clock)).required("caps_may_rise").asBoolean();
+        }
+        eventsSent += events;
+    }
+
+    /**
+     * A minute must not open before the release that could raise its caps, or the speed of the replay would decide when they
+     * rise. The controller reads that release before it moves the clock.
+     */
+    private void stepWhileCapsMayRise(int minute) {
+        int day = Minutes.day(clock);
+        while (awaitsRises && clock < Math.min(minute, Minutes.lastOf(day))) {
+            clock++;
+            if (Minutes.ofDay(clock) >= RiseChooser.MINUTES_AFTER_RELEASE) {
+                cluster.awaitPublished(start(clock - RiseChooser.MINUTES_AFTER_RELEASE));
+            }
+            cluster.setClock(start(clock));
+        }
+        if (Minutes.day(minute) > day) {
+            awaitsRises = false;
+            eventsSent = 0;
+        }
+    }
+
     /** A long gap goes in steps, since a day's plan waits for all releases before it and one call cannot wait so long. */
     private void moveClock(int minute) {
+        stepWhileCapsMayRise(minute);
         while (minute - clock > LONGEST_STEP_MINUTES) {
             clock += LONGEST_STEP_MINUTES;
             cluster.setClock(start(clock));

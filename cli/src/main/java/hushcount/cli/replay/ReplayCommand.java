@@ -1,4 +1,5 @@
 package hushcount.cli.replay;
+import hushcount.privacy.CapChooser;
 
 import static hushcount.cli.replay.Replay.isPrivate;
 
@@ -204,7 +205,7 @@ public final class ReplayCommand implements Callable<Integer> {
             Progress.note("%s: that takes a count of about %s. 'hushcount plan' shows why."
                     .formatted(
                             written.isEmpty() ? "No day lists a key" : "The last release lists no key",
-                            Totals.grouped(Calibration.of(privacy).threshold(0, Minutes.PER_DAY - 1))));
+                            Totals.grouped(Calibration.of(CapChooser.firstDay(privacy)).threshold(0, Minutes.PER_DAY - 1))));
         }
         List<Days> run = result.stretches().stream().map(DayChoice.Stretch::run).toList();
         if (!written.equals(run) || run.size() > 1) {

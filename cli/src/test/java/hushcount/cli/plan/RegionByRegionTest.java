@@ -1,4 +1,5 @@
 package hushcount.cli.plan;
+import hushcount.privacy.Calibration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -32,7 +33,7 @@ class RegionByRegionTest {
 
         Forecast whole =
                 Forecast.of(new GeneratedPopulation(model), 1, settings, 1).getFirst();
-        Forecast measured = RegionByRegion.measure(model, 1e9, settings, 1).getFirst();
+        Forecast measured = RegionByRegion.measure(model, 1e9, settings.stream().map(Calibration::of).toList(), 1).getFirst();
 
         assertThat(measured.cappedShare()).isCloseTo(whole.cappedShare(), withinPercentage(20));
         return measured.usefulShare() / whole.usefulShare();

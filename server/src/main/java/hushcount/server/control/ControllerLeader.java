@@ -1,4 +1,5 @@
 package hushcount.server.control;
+import hushcount.server.control.plan.RisePlanner;
 
 import hushcount.env.Environment;
 import hushcount.formats.Json;
@@ -78,6 +79,7 @@ final class ControllerLeader {
     private final ExpiryGuard expiry;
     private final FirstMinutes firstMinutes;
     private final CapPlanner caps;
+    private final RisePlanner rises;
     private final KnownKeysPlanner knownKeys;
     private final WitnessedLog log;
     private final PlanningRounds planning;
@@ -95,6 +97,7 @@ final class ControllerLeader {
         expiry = new ExpiryGuard(office.clock(), steadyMillis());
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
+        rises = new RisePlanner(env, office.counters(), caps);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
@@ -128,6 +131,7 @@ final class ControllerLeader {
             punctuality.noteOnTime(steadyMillis());
         }
         log.commit(Calendar.agree(state(), nodeReports));
+        log.commit(rises.next(state()));
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
@@ -184,6 +188,11 @@ final class ControllerLeader {
                         nodeReports,
                         office.replica().status().members())
                 .addTo(clockWatch.addTo(status, clockKeepers()));
+    }
+
+    /** Lets a day's caps rise as they would have in the time that a test clock is about to skip. */
+    void prepareToMoveClock() throws ExecutionException, InterruptedException, TimeoutException {
+        log.commit(rises.awaitNext(state()));
     }
 
     /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */

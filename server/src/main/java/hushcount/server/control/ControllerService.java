@@ -221,17 +221,25 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> {
-                    founding.admit(order.request(), admin.state().progress());
-                    if (order.request() instanceof AdminRequest.AbandonDay) {
-                        leader.requireKnownPunctuality();
-                    }
-                    return Auditing.decide(admin, order.request());
-                }))
+        return ask(leader -> carryOut(leader, order))
                 .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved
                                 && Json.read(answer, Protocol.Outcome.class).status() == 200
                         ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
                         : CompletableFuture.completedFuture(answer));
+    }
+
+    private Protocol.Outcome carryOut(ControllerLeader leader, Order order)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        if (order.request() instanceof AdminRequest.SetClock && founding.genesis().onTestClock()) {
+            leader.prepareToMoveClock();
+        }
+        return leader.carryOut(order.operator(), admin -> {
+            founding.admit(order.request(), admin.state().progress());
+            if (order.request() instanceof AdminRequest.AbandonDay) {
+                leader.requireKnownPunctuality();
+            }
+            return Auditing.decide(admin, order.request());
+        });
     }
 
     private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {

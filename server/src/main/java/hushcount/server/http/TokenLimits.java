@@ -1,4 +1,5 @@
 package hushcount.server.http;
+import hushcount.privacy.Rise;
 
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Role;
@@ -90,9 +91,9 @@ final class TokenLimits {
     static int keysOfOneListener(Schedule schedule) {
         return schedule.days().reversed().stream()
                 .takeWhile(day -> !day.closed())
-                .map(day -> day.plan().calibration().parameters())
-                .filter(parameters -> parameters.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
-                .mapToInt(Parameters::mostKeysTouched)
+                .map(day -> day.plan().calibration())
+                .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
+                .mapToInt(day -> day.parameters().mostKeysTouched() * Rise.factorOf(day.rises(), day.rises().size()))
                 .reduce(ALWAYS_CHARGED_KEYS, Math::max);
     }
 

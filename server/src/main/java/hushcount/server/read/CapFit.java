@@ -73,7 +73,7 @@ public final class CapFit {
                 counters,
                 release,
                 keys,
-                Estimators.tallyMinutes(release.parameters().versions(), minute).map(each -> midnight + each));
+                Estimators.tallyMinutes(release.calibration(), minute).map(each -> midnight + each));
         tallies.await(env, FOR_TALLIES);
         double refused = Estimators.ofEveryone(
                         release.calibration(),
@@ -90,7 +90,7 @@ public final class CapFit {
     }
 
     private static String describe(Release release, double refused) {
-        Caps caps = release.parameters().caps();
+        Caps caps = release.calibration().capsAt(0, Minutes.ofDay(release.minute()));
         return String.format(
                 Locale.ROOT,
                 "The caps do not fit: %,d points and %d per key have refused about %.0f%% of the events of %s. %s",

@@ -1,4 +1,5 @@
 package hushcount.server.read;
+import hushcount.privacy.Rise;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -53,7 +54,10 @@ public final class PrivacyReport {
                 IntStream.range(1, parameters.keys().size())
                         .mapToObj(index -> describe(calibration, index))
                         .toList());
+        report.put("caps_may_rise", parameters.caps().largestRise() > 1);
+        report.put("rises", calibration.rises().stream().map(rise -> describe(day, rise)).toList());
         report.put("known_keys", day.plan().knownKeys() != null);
+        report.put("paced", parameters.caps().paced());
         report.put("preferred_keys", day.plan().calibration().preferredKeys() != null);
         report.put("cap_rule_version", calibration.versions().capRule());
         report.put("estimator_version", calibration.versions().estimator());
@@ -118,6 +122,15 @@ public final class PrivacyReport {
         report.put("per_hour", caps.perHour() == 0 ? null : caps.perHour());
         report.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
         report.put("self_set", caps.selfSet());
+        return report;
+    }
+
+    private static Map<String, Object> describe(Day day, Rise rise) {
+        Caps caps = day.plan().calibration().capsAt(0, rise.minute());
+        Map<String, Object> report = new LinkedHashMap<>();
+        report.put("from", Minutes.format(Minutes.firstOf(day.number()) + rise.minute()));
+        report.put("points", caps.points());
+        report.put("per_key", caps.perKey());
         return report;
     }
 

@@ -1,4 +1,6 @@
 package hushcount.server.view;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Calibration;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param closed whether the day has ended, whole or abandoned
  * @param closing the last publication of a closed day; null while it is open, or if it was abandoned before its first
  * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
+ * @param orderedRises of the caps, for the ledgers to carry out. The plan gains each one with the first release that has it.
  */
 public record Day(
         DayPlan plan,
@@ -35,10 +38,17 @@ public record Day(
 
         boolean closed,
         @Nullable Publication closing,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> givenUpShards) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> givenUpShards,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rise> orderedRises) {
     public Day {
         counterShards = closing == null ? counterShards : closing.digests().size();
         givenUpShards = Objects.requireNonNullElse(givenUpShards, List.of());
+        orderedRises = Objects.requireNonNullElse(orderedRises, List.of());
+    }
+
+    /** One whose caps have not risen. */
+    public Day(DayPlan plan, Duration lateness, Duration earliness, int retentionDays, int counterShards, int firstMinute, int presumedFirstMinute, boolean closed, @Nullable Publication closing, List<Integer> givenUpShards) {
+        this(plan, lateness, earliness, retentionDays, counterShards, firstMinute, presumedFirstMinute, closed, closing, givenUpShards, List.of());
     }
 
     /** One that lets no day expire. */
@@ -67,8 +77,7 @@ public record Day(
                 firstMinute,
                 presumedFirstMinute,
                 true,
-                last,
-                givenUpShards);
+                last, givenUpShards, List.of());
     }
 
     /** For a day that turns out to have begun later. What an older release has answered of it stays. */
@@ -92,8 +101,7 @@ public record Day(
                 first,
                 presumed,
                 closed,
-                closing,
-                givenUpShards);
+                closing, givenUpShards, orderedRises);
     }
 
     /** Its estimates and changes read values from here on. Before its first minute, those are noise around zero. */
@@ -111,8 +119,25 @@ public record Day(
                 firstMinute,
                 presumedFirstMinute,
                 closed,
-                closing,
-                shards);
+                closing, shards, orderedRises);
+    }
+
+    /** The calibration that ledgers are to follow. */
+    public Calibration ordered() {
+        return plan.calibration().withRises(orderedRises);
+    }
+
+    public Day ordering(Rise rise) {
+        return with(plan, rise.after(orderedRises));
+    }
+
+    /** With the rises that its counters have carried out. */
+    public Day withRises(List<Rise> rises) {
+        return with(plan.withRises(rises), orderedRises);
+    }
+
+    private Day with(DayPlan newPlan, List<Rise> ordered) {
+        return new Day(newPlan, lateness, earliness, retentionDays, counterShards, firstMinute, presumedFirstMinute, closed, closing, givenUpShards, ordered);
     }
 
     boolean isComplete() {
@@ -130,8 +155,7 @@ public record Day(
                 firstMinute == 0 ? first : firstMinute,
                 presumedFirstMinute,
                 closed,
-                closing,
-                givenUpShards);
+                closing, givenUpShards, orderedRises);
     }
 
     public int number() {

@@ -54,6 +54,11 @@ public record Schedule(
         return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue);
     }
 
+    /** The next version, with this in place of the day of its number. */
+    public Schedule with(Day changed) {
+        return withDays(firstMinute, days.stream().map(day -> day.number() == changed.number() ? changed : day).toList());
+    }
+
     public Schedule with(StoredCatalogue stored) {
         return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, stored);
     }

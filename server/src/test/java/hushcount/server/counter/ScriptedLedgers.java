@@ -71,7 +71,7 @@ final class ScriptedLedgers implements DeltaFeed {
         long tag = open / 3;
         seeds.put(open, tag * ledgers.size());
         for (int ledger : ledgers) {
-            byte[] row = TagRow.seal(ends.get(ledger), 1, minute, 0, tag).body();
+            byte[] row = TagRow.seal(ends.get(ledger), 1, minute, 0, tag, 1).body();
             Map<Integer, ByteWriter> slices = IntStream.range(0, shardsOfDay.applyAsInt(Minutes.day(open)))
                     .boxed()
                     .collect(Collectors.toMap(shard -> shard, _ -> new ByteWriter().writeRaw(row)));

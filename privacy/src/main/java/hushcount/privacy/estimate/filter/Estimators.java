@@ -33,9 +33,9 @@ public final class Estimators {
     }
 
     /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads those of its start. */
-    public static IntStream tallyMinutes(RuleVersions versions, int minute) {
-        return versions.scalesBySpan()
-                ? IntStream.concat(IntStream.of(Anchors.before(minute)), IntStream.of(minute))
+    public static IntStream tallyMinutes(Calibration calibration, int minute) {
+        return calibration.versions().scalesBySpan()
+                ? IntStream.concat(RisingEstimator.tallyMinutes(calibration.rises(), minute), IntStream.concat(IntStream.of(Anchors.before(minute)), IntStream.of(minute)))
                 : HalvesEstimator.tallyMinutes(minute);
     }
 }

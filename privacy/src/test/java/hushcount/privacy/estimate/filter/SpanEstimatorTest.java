@@ -178,11 +178,11 @@ class SpanEstimatorTest {
                 Estimator estimator = Estimators.ofEveryone(CALIBRATION, 0, 0, tallies, tallies)
                         .ofGroup(tallies);
                 total(estimator, minute, played(0, MINUTES));
-                assertThat(Estimators.tallyMinutes(CALIBRATION.versions(), minute))
+                assertThat(Estimators.tallyMinutes(CALIBRATION, minute))
                         .containsAll(read);
                 estimator.change(since, minute, 0, Waypoints.NONE, 1000);
                 assertThat(IntStream.of(since, minute)
-                                .flatMap(at -> Estimators.tallyMinutes(CALIBRATION.versions(), at)))
+                                .flatMap(at -> Estimators.tallyMinutes(CALIBRATION, at)))
                         .containsAll(read);
             }
         }

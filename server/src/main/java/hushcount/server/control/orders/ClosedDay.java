@@ -97,7 +97,7 @@ public record ClosedDay(Day day, int firstMinute) {
     }
 
     private boolean hasReleasesOf(Day known) {
-        return known.plan().equals(day.plan()) && Objects.equals(known.closing(), day.closing());
+        return known.plan().asFrozen().equals(day.plan().asFrozen()) && Objects.equals(known.closing(), day.closing());
     }
 
     /**
@@ -106,7 +106,7 @@ public record ClosedDay(Day day, int firstMinute) {
      */
     private boolean holdsLostEndOf(Day known, Progress progress) {
         int kept = Objects.requireNonNull(known.closing()).minute();
-        return known.plan().equals(day.plan())
+        return known.plan().asFrozen().equals(day.plan().asFrozen())
                 && kept < Objects.requireNonNull(day.closing()).minute()
                 && kept < progress.lostThroughMinute();
     }

@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class CapPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(CapPlanner.class);
 
-    /** A day that the cluster joined later than this says only how heavy its listeners are at least. */
-    private static final int LATEST_START_OF_WHOLE_DAY = 6 * 60;
-
     private final Environment env;
     private final CounterReader counters;
     private final NodeReports nodeReports;
@@ -75,8 +72,8 @@ public final class CapPlanner {
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
                 }
             }
-            boolean whole = Minutes.ofDay(day.firstMinute()) <= LATEST_START_OF_WHOLE_DAY;
-            yesterday = new Yesterday(capsOf(day), activity, whole);
+            boolean whole = Minutes.ofDay(day.firstMinute()) <= CapChooser.LATEST_START_OF_WHOLE_DAY;
+            yesterday = new Yesterday(capsOf(day), day.plan().calibration().rises(), activity, whole);
         }
         patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);
         return Optional.of(CapChooser.choose(settings, yesterday, memory(state)));
@@ -95,7 +92,7 @@ public final class CapPlanner {
     }
 
     /** Shards are spread evenly, so the smallest node counts for all. A node that is silent may be this one's size. */
-    private CapChooser.Memory memory(ControllerState state) {
+    CapChooser.Memory memory(ControllerState state) {
         Roster roster = state.topology().roster();
         List<Long> holders = roster.withoutSpared(roster.nodes()).stream()
                 .map(node -> nodeReports

@@ -59,6 +59,11 @@ public final class Agreement {
         return claims;
     }
 
+    /** The history of a minute on which all shards agree. */
+    static long historyOf(Topology topology, NodeReports nodeReports, int minute) {
+        return agreed(nodeReports.counterCopies(topology, 0), quorum(topology, 0), minute).orElseThrow().history();
+    }
+
     /** Whether a quorum of a shard's copies have a publication on disk. */
     public static boolean isSaved(Topology topology, NodeReports nodeReports, Publication agreed, int shard) {
         List<CounterCopy> savers = nodeReports.counterCopies(topology, shard).stream()

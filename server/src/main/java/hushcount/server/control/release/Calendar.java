@@ -1,4 +1,7 @@
 package hushcount.server.control.release;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Calibration;
+import hushcount.server.view.Histories;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -130,7 +133,20 @@ public final class Calendar {
                 || state.schedule().day(Minutes.day(old.nextMinute())).isEmpty()) {
             return Optional.empty();
         }
-        return Agreement.next(state, nodeReports).map(agreed -> state.with(old.withAgreed(agreed)));
+        return Agreement.next(state, nodeReports).map(agreed -> noteRises(state, nodeReports, agreed).with(old.withAgreed(agreed)));
+    }
+
+    /** Readers must know the noise of each minute that they are shown, so the plan takes the rises from the counters. */
+    private static ControllerState noteRises(ControllerState state, NodeReports nodeReports, Publication agreed) {
+        Day day = state.schedule().day(Minutes.day(agreed.minute())).orElseThrow();
+        Calibration calibration = day.plan().calibration();
+        int first = state.progress().nextMinute();
+        List<Rise> rises = calibration.rises().subList(0, Rise.periodAt(calibration.rises(), Minutes.ofDay(first) - 1));
+        for (int minute = first; minute <= agreed.minute(); minute++) {
+            long history = Agreement.historyOf(state.topology(), nodeReports, minute);
+            rises = Histories.risesThrough(calibration, rises, Minutes.ofDay(minute), history);
+        }
+        return rises.equals(calibration.rises()) ? state : state.with(state.schedule().with(day.withRises(rises)));
     }
 
     /** Its second step, once no single fault can lose it. */

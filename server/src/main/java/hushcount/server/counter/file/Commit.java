@@ -1,4 +1,7 @@
 package hushcount.server.counter.file;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Calibration;
+import hushcount.server.view.Histories;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
@@ -26,8 +29,12 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
     }
 
     /** It must have the stamps of the whole day so far. */
-    public Salts salts() {
-        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray());
+    public Salts salts(Calibration day) {
+        List<Rise> rises = List.of();
+        for (int index = 0; index < stamps.size(); index++) {
+            rises = Histories.risesThrough(day, rises, first() + index, stamps.get(index).history());
+        }
+        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray()).withRises(rises);
     }
 
     Section toSection() {

@@ -1,4 +1,6 @@
 package hushcount.server.counter.tally;
+import hushcount.privacy.Rise;
+import hushcount.server.view.Histories;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
@@ -113,7 +115,7 @@ public final class DayTally implements AutoCloseable {
                 midnight + commit.first(),
                 commit.lastSinceEpoch() + 1,
                 commit.position(),
-                commit.salts());
+                commit.salts(plan.calibration()));
         try {
             tally.open.restore(log);
         } catch (RuntimeException | InternalError | OutOfMemoryError e) {
@@ -195,7 +197,7 @@ public final class DayTally implements AutoCloseable {
             unwritten = null;
         }
         history = new History(plan, open.salts(), keys.index(), joined(history.sections(), added), unwritten);
-        long heads = hasher.hash(position);
+        long heads = Histories.of(plan.calibration(), hasher.hash(position), Rise.factorAt(open.salts().rises(), minute));
         int count = stampCount;
         long previous = count == 0 ? 0 : stamps[count - 1].digest();
         stamps[count] = Digests.stamp(hasher, identity, previous, minute, heads, changes.content(), changes.seed());

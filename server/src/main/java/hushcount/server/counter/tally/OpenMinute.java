@@ -1,4 +1,5 @@
 package hushcount.server.counter.tally;
+import hushcount.privacy.Rise;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
@@ -41,6 +42,9 @@ final class OpenMinute {
     private Salts salts;
 
     private long seed;
+
+    /** The largest by which any ledger has divided its charges so far. */
+    private int factor;
 
     /**
      * @param content see {@link Digests}
@@ -99,6 +103,7 @@ final class OpenMinute {
         for (Slice slice : slices) {
             if (TagRow.isIn(slice)) {
                 seed += TagRow.tagOf(slice);
+factor = Math.max(factor, TagRow.factorOf(slice));
                 continue;
             }
             for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {
@@ -116,8 +121,10 @@ final class OpenMinute {
         BitSet listed = new BitSet(0);
         ListingBlocks listings = new ListingBlocks(Kind.LISTINGS, minute, spill);
         ListingBlocks newCandidates = new ListingBlocks(Kind.CANDIDATES, minute, spill);
-        if (salts.changeWith(seed)) {
-            takeNewSalt();
+        if (factor > Rise.factorAt(salts.rises(), minute)) {
+            take(salts.then(minute, seed).withRises(new Rise(minute, factor).after(salts.rises())));
+        } else if (salts.changeWith(seed)) {
+            take(salts.then(minute, seed));
         }
         prepareKnownKeys();
 
@@ -155,8 +162,8 @@ final class OpenMinute {
         counts.clear();
     }
 
-    private void takeNewSalt() {
-        salts = salts.then(minute, seed);
+    private void take(Salts changed) {
+        salts = changed;
         candidates.renewAll(minute, salts);
         if (knownKeys != null) {
             knownKeys.dropBars();

@@ -113,6 +113,10 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
         return new DayLayout(calibration, effectBytes, firstRun, runs, List.copyOf(next));
     }
 
+    DayLayout with(Calibration risen) {
+        return new DayLayout(risen, effectBytes, firstRun, runs, slots);
+    }
+
     DayLayout narrowedTo(HashRange part) {
         return new DayLayout(calibration, effectBytes, firstRun, runs, within(part, slots));
     }

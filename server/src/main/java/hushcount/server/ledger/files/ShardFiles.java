@@ -94,7 +94,7 @@ public final class ShardFiles implements AutoCloseable {
                         _ -> new StoredDay(
                                 DayFolder.planned(folder, day, random, traffic),
                                 DayLayout.empty(calibration, committed.size(), range)))
-                .append(committed);
+                .append(calibration, committed);
     }
 
     public synchronized HashRange range() {

@@ -1,4 +1,5 @@
 package hushcount.server.ledger.files;
+import hushcount.privacy.Calibration;
 
 import hushcount.server.ledger.slot.Effects;
 import java.util.ArrayList;
@@ -44,7 +45,11 @@ final class StoredDay {
         return files.stream().mapToLong(StoredFile::diskBytes).sum();
     }
 
-    void append(Effects effects) {
+    /** The effects were judged under this calibration, whose caps may have risen since the last ones. */
+    void append(Calibration calibration, Effects effects) {
+        if (calibration.rises().size() > layout.calibration().rises().size()) {
+            layout = layout.with(calibration);
+        }
         view = null;
         pending.append(effects);
     }

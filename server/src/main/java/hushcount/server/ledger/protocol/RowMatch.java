@@ -115,6 +115,7 @@ final class RowMatch {
                         keyIndex,
                         tier,
                         (layout.countedKeys(effects, effect) >>> keyIndex & 1) != 0,
+                        Effects.minuteOf(effects.mark(effect)),
                         effects.capState(effect, keyIndex),
                         effects.id(effect),
                         effects.listenerHash(effect));

@@ -1,4 +1,6 @@
 package hushcount.server.ledger.state;
+import hushcount.privacy.Rise;
+import hushcount.formats.Minutes;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -36,7 +38,7 @@ public record DayRules(
                 .isPresent();
         return new DayRules(
                 day.number(),
-                day.plan().calibration(),
+                day.ordered(),
                 day.lateness().toMillis(),
                 day.earliness().toMillis(),
                 day.counterShards(),
@@ -48,11 +50,31 @@ public record DayRules(
         return !calibration.parameters().versions().rollupsHaveOwnCaps();
     }
 
-    /** Whether these logged rules are the controller's. */
+    /** Whether these logged rules are the controller's, apart from the rises, which each ledger logs in its own time. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
-        return planned.equals(
-                new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack));
+        return planned.withRises(List.of()).equals(
+                new DayRules(day, calibration.withRises(List.of()), latenessMillis, earlinessMillis, shards, planned.reachesBack));
+    }
+
+    /**
+     * These logged rules, with the rises that the controller has ordered since. The caps of an open minute never change, so an
+     * order that comes late takes effect in the next.
+     */
+    public DayRules following(DayRules planned, int openMinute) {
+        List<Rise> rises = calibration.rises();
+        for (Rise ordered : planned.calibration.rises()) {
+            int passed = Math.max(openMinute - Minutes.firstOf(day), Rise.firstMinuteOf(rises, rises.size()));
+            int minute = Math.max(ordered.minute(), passed + 1);
+            if (ordered.factor() > Rise.factorOf(rises, rises.size()) && minute < Minutes.PER_DAY && agreeWith(planned)) {
+                rises = new Rise(minute, ordered.factor()).after(rises);
+            }
+        }
+        return rises.size() == calibration.rises().size() ? this : withRises(rises);
+    }
+
+    private DayRules withRises(List<Rise> rises) {
+        return new DayRules(day, calibration.withRises(rises), latenessMillis, earlinessMillis, counterShards, reachesBack);
     }
 
     public static void writeAll(Collection<DayRules> days, ByteWriter out) {

@@ -1,4 +1,5 @@
 package hushcount.server.ledger.state;
+import hushcount.privacy.Rise;
 
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
@@ -148,7 +149,8 @@ public final class Outflow implements RowSink {
         if (open.bytes() > 0) {
             cut(end.sealedMinute(), 0);
         }
-        append(List.of(TagRow.seal(end, counterShards(), through, child, tag.getAsLong())));
+        int factor = Rise.factorAt(openDay().orElseThrow().calibration().rises(), Minutes.ofDay(end.openMinute()));
+        append(List.of(TagRow.seal(end, counterShards(), through, child, tag.getAsLong(), factor)));
     }
 
     private void cut(int sealedMinute, int child) {

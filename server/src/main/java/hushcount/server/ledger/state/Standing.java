@@ -35,6 +35,13 @@ public record Standing(
         return rules.stream().filter(known -> known.day() == day).findFirst();
     }
 
+    /** Whether logging the controller's rules would add something: their day, or a rise of its caps. */
+    public boolean lacks(DayRules planned) {
+        return rulesOf(planned.day())
+                .map(logged -> !logged.following(planned, openMinute).equals(logged))
+                .orElse(true);
+    }
+
     /** Whether every event is now judged as at that time, with no retry for lack of a plan. */
     public boolean hasReached(long millis) {
         if (timeMillis < millis || !hasBegun()) {
@@ -90,7 +97,9 @@ public record Standing(
         long horizon = horizonMillis;
         for (DayRules day : Stream.concat(rules.stream(), news.stream()).toList()) {
             if (day.day() >= Minutes.day(open) && known.stream().noneMatch(other -> other.day() == day.day())) {
-                known.add(day);
+                known.add(news.stream()
+                        .filter(planned -> planned.day() == day.day())
+                        .reduce(day, (logged, planned) -> logged.following(planned, openMinute)));
                 if (day.day() == Minutes.day(open)) {
                     long earliest = day.reachesBack() ? Minutes.startMillis(Minutes.firstOf(firstKeptDay())) : horizon;
                     horizon = Math.max(earliest, time - day.latenessMillis());

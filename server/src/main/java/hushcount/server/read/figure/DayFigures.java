@@ -61,7 +61,7 @@ public final class DayFigures {
                         preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
-                .flatMap(minute -> Estimators.tallyMinutes(parameters.versions(), minute - midnight))
+                .flatMap(minute -> Estimators.tallyMinutes(release.calibration(), minute - midnight))
                 .map(minute -> midnight + minute);
         tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
     }
