@@ -59,8 +59,15 @@ final class CompactList {
     }
 
     /** Fingerprints are evenly spread, so a key lies in or near this block. */
-    static int likelyBlock(int length, long play) {
+    private static int likelyBlock(int length, long play) {
         return Hashing.below(play, length) / BLOCK_WORDS;
+    }
+
+    /** Lists the lines that {@link #findBlock} will read. */
+    static void listBlockStarts(long list, int length, long play, Lines lines) {
+        int first = Math.max(0, likelyBlock(length, play) - NEIGHBOURS);
+        lines.add(blockStart(list, length, first));
+        lines.add(blockStart(list, length, first + 2 * NEIGHBOURS));
     }
 
     /** The block in which a fingerprint's words begin, if it has any. */

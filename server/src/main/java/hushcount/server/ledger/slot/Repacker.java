@@ -66,15 +66,15 @@ final class Repacker {
         return RecentPlays.listener(from, number) * from.keys + Play.keyIndex(RecentPlays.play(from, number));
     }
 
-    /** The new region's filter is empty. */
-    Region repack(int filterLines) throws AuditException {
+    /** The new region's filter has these sizes, and no bits set. */
+    Region repack(IdFilter filter) throws AuditException {
         // Some room for new listeners spares the first of them a move of the index.
         int listenerRoom = kept.length + kept.length / 8;
         long listenerBytes = (long) from.headBytes * listenerRoom + NumberIndex.bytesFor(listenerRoom);
         long mostListBytes = mostListBytes();
-        Region to = Region.empty(from.keys, filterLines, mostListBytes + listenerBytes);
+        Region to = Region.empty(from.keys, filter, mostListBytes + listenerBytes);
         try {
-            to.expectUseUpTo(to.lists + from.listBytes * kept.length / Math.max(1, from.listeners) + listenerBytes);
+            to.expectUseUpTo(to.lists + mostListBytes + listenerBytes);
             // The heads will follow the lists, whose size is not known yet. They wait behind the most that those can
             // take.
             long waitingHeads = to.lists + mostListBytes;

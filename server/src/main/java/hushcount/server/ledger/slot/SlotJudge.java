@@ -51,12 +51,13 @@ public final class SlotJudge {
 
     /** Gives {@link Slot#mayHaveId} for each event of a block, and false for one without a slot. */
     public static void screen(@Nullable Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
-        Lines lines = new Lines(events.size());
+        Lines lines = new Lines(IdFilter.MOST_LISTED_LINES * events.size());
         for (int event = 0; event < events.size(); event++) {
             Slot slot = slotOfEvent[event];
             if (slot != null) {
-                lines.add(IdFilter.line(
-                        slot.region(), IdFilter.hash(events.listenerHashes[event], events.fingerprints[event])));
+                slot.region()
+                        .filter
+                        .list(IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]), lines);
             }
         }
         lines.fetch();
