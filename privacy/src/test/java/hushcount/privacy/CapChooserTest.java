@@ -49,6 +49,31 @@ class CapChooserTest {
                 .caps();
     }
 
+    @Test
+    void capsMayRiseUntilAWholeDayHasBeenMeasured() {
+        Caps first = CapChooser.firstDay(Parameters.DEFAULT).caps();
+        assertThat(first).extracting(Caps::points, Caps::perKey, Caps::paced, Caps::largestRise).containsExactly(240, 6, false, 250);
+        Activity heavy = published(demands(3000), 10, 0);
+        assertThat(after(new Yesterday(first, null, true))).isEqualTo(first);
+        assertThat(after(new Yesterday(first, heavy, false)).largestRise()).isGreaterThan(1);
+        assertThat(after(new Yesterday(first, List.of(new Rise(8, 100)), heavy, true)))
+                .extracting(Caps::points, Caps::largestRise).containsExactly(12_000, 1);
+        assertThat(after(new Yesterday(first, List.of(new Rise(900, 40)), heavy, true)))
+                .extracting(Caps::points, Caps::largestRise).containsExactly(9600, 5);
+    }
+
+    @Test
+    void listenersArePacedOnlyIfTheMemoryKeepsTheCapsFarTooSmall() {
+        Yesterday heavy = new Yesterday(Caps.DEFAULT, published(demands(3000), 10, 0), true);
+        assertThat(after(heavy).paced()).isFalse();
+        Memory little = new Memory(200_000 * 500L, (_, events) -> events);
+        assertThat(CapChooser.choose(Parameters.DEFAULT, heavy, little).caps().paced()).isTrue();
+    }
+
+    private static Caps after(Yesterday yesterday) {
+        return CapChooser.choose(Parameters.DEFAULT, yesterday, Memory.UNLIMITED).caps();
+    }
+
     @ParameterizedTest
     @CsvSource({"100, 0.04, 0.1", "200, 0.04, 0.1", "700, 0.12, 0.27", "3000, 0.12, 0.27"})
     void theCapsRefuseLittleWhileLedgersStayExactAndAFifthBeyond(int median, double least, double most) {

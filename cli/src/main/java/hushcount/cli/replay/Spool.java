@@ -44,6 +44,7 @@ final class Spool implements Closeable {
     /** The events of one minute. */
     static final class Minute {
         final int number;
+        long events;
         private final List<Extent> extents = new ArrayList<>();
 
         private Minute(int number) {
@@ -71,6 +72,7 @@ final class Spool implements Closeable {
             bytes.writeBytes(row.array(column), row.offset(column), row.length(column));
         }
         events++;
+        minute.events++;
         unwrittenBytes += bytes.size() - before;
         if (unwrittenBytes >= memoryBytes) {
             writeOut();
