@@ -5,6 +5,7 @@ import hushcount.privacy.SelfSetting;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -24,8 +25,10 @@ enum Scenario {
     SELF_SET(Parameters.DEFAULT, 0),
     /** All keys are preferred, so the target can reach the points that are kept back. */
     PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
-    /** The caps rise fourfold. The target plays each track once before that, and spends the rest afterwards. */
-    RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 4)))), 0, 512),
+    /** The caps rise fourfold, and the target spends all its points just after that. */
+    RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 4)))), 8),
+    /** Every counted event fills its key, so the target fills all six tiers of the tallies, which have half of the budget. */
+    FILLING(Parameters.DEFAULT.withCaps(new Caps(60, 1, 0)).withEstimation(new Estimation(0.5, List.of())), 0),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
     SPACED_WITH_ROLLUP(
             Parameters.of(

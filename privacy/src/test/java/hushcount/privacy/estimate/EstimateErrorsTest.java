@@ -27,7 +27,7 @@ class EstimateErrorsTest {
     private static final String UNFLAGGED = "an estimate that is not flagged";
     private static final int LAST = MINUTES - 1;
 
-    /** The estimator was fitted on draws below the first, but for a last few widenings of its intervals. */
+    /** These draws are not held out. journal/span-estimator.md has the figures of fresh ones. */
     private static final int FIRST_DRAW = 100;
 
     private static final int DRAWS = 12;
@@ -388,10 +388,12 @@ class EstimateErrorsTest {
         assertHold("a key of the second", read(days, day -> totals(day.playedOnly(13, 14, 0.003), 1410)));
     }
 
-    @Test
-    void theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease() {
-        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 60, 3e6, SAMPLE, draw, 0, 0)
-                .joinedBy(SimulatedDay.playedIn(Hours.between(1200, 1320), CALIBRATION, 96, 2e6, draw, 1)));
+    /** In the later draws, the activity explains half as many refusals again as there were before the fans came. */
+    @ParameterizedTest
+    @CsvSource({"0", "2900"})
+    void theChangeOfAnotherKeyStaysInItsIntervalWhileFansRepeatARelease(int later) {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 60, 3e6, SAMPLE, later + draw, 0, 0)
+                .joinedBy(SimulatedDay.playedIn(Hours.between(1200, 1320), CALIBRATION, 96, 2e6, later + draw, 1)));
         List<Reading> changes = read(days, day -> {
             Track key = day.playedOnly(0, 24, BELOW_KEY_CAP);
             return minutes().filter(minute -> minute > 1260).mapToObj(minute -> key.between(minute - 180, minute));

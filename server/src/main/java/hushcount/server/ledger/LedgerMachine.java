@@ -1,384 +1,350 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.formats.Minutes;
+import hushcount.server.admin.FailedAudit;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.files.Capture;
+import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.leader.Proposer;
-import hushcount.server.ledger.legacy.LedgerFile;
-import hushcount.server.ledger.state.Entry;
-import hushcount.server.ledger.state.Image;
-import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.protocol.Committed;
+import hushcount.server.ledger.protocol.JudgedEntry;
+import hushcount.server.ledger.protocol.MismatchException;
+import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.ErasableEntries;
+import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
-import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
+import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
-final class LedgerMachine implements ShardMachine {
-    /** What the machine needs of its node. It holds its lock while it calls these. */
-    interface Surroundings extends SnapshotRoom {
+/**
+ * Joins a copy of a shard to Raft and the disk. Applying an entry takes its effects to the files and its rows
+ * to the outbox. A snapshot is the small {@link Committed} state and hard links to those files, so loading reads next to
+ * nothing, and slots are opened afterwards as they are needed.
+ */
+sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCloseable permits UpgradingMachine {
+    private static final String STATE_FILE = "committed";
+    private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
+    private static final byte[] APPLIED = {1};
+    static final byte[] NOT_APPLIED = {};
+
+    /** What the machine needs of its node. None of these may wait for the machine. */
+    interface Surroundings {
+        /** Whether another node's snapshot of that size may be copied. Its room on the disk is kept until the copy has ended. */
+        boolean admitsCopy(int shard, long bytes, long replacedBytes);
+
+        void copyEnded(int shard);
+
         void chunkAdded();
-
-        /** Without the lock. */
-        void mayLead();
-
-        /** Without the lock. Whether a load of about that size may begin. Its room is kept until it has ended. */
-        boolean admitsLoad(int shard, long bytes);
-
-        void loadEnded(int shard);
 
         /** The standing shows a new seal, whose sum a release waits for. */
         void sealed();
 
-        /** The log and the last snapshot hold listeners whose day is over, or who went to a child. */
+        void mayLead();
+
+        /** There may be work for {@link #tendFiles}. */
+        void filesGrew();
+
+        /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
 
-        /** Takes over a directory with the first snapshot of a new shard, durably, and the same state in memory. */
-        void childBorn(int child, Path snapshot, Ledger state) throws IOException;
+        void auditFailed(FailedAudit failure);
 
-        /** Without the lock. Whether that snapshot, or a later one of the child, is safe on this node's disk. */
-        boolean holdsChild(int child) throws IOException;
-
-        /** Gives that state away, if it is still there. */
-        Optional<Ledger> claimFirstState(int child);
+        /** Takes over a directory with the first snapshot of a new shard, durably. */
+        void childBorn(int child, Path snapshot) throws IOException;
     }
 
-    private final Genesis genesis;
-    private final Origin origin;
-    private final int shard;
-    private final Path directory;
-    /** For archived ids. All shards share it, since a child takes over files from its parent. */
-    private final Scratch scratch;
-
-    private final Surroundings surroundings;
-    private final Outbox outbox;
-    /** Takes a fold's rows, which no counter may see. */
-    private final Outbox foldedRows;
-    /** Fair, so that entries and the pieces of a snapshot take turns. */
-    private final ReentrantLock lock = new ReentrantLock(true);
-
-    private final Condition imageMoved = lock.newCondition();
-    private final long mostUndoBytes;
-    private final SplitCopier halves;
-
-    private @Nullable Ledger ledger;
-    private @Nullable Image unfinished;
-    private boolean filesHaveChildsListeners;
-    private volatile @Nullable Standing standing;
-    private volatile long listenerBytes;
-    private volatile long archivedBytes;
-    private volatile long heldArchiveBytes;
-    private volatile long fenceFloor;
-    private volatile int firstKeptDay;
-    private volatile boolean storesOnly;
-    /** Without the archived ids, since what those need depends on the disk. */
-    private volatile long putOffBytes;
-
-    private volatile long putOffArchivedBytes;
-    private volatile boolean lacksDisk;
-    private volatile SplitCopier.Phase splitPhase = SplitCopier.Phase.IDLE;
-
-    /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
-    LedgerMachine(
+    /** @param directory scratch, on the same file system as Raft's snapshots */
+    record Setting(
             Environment env,
             Genesis genesis,
             Origin origin,
             int shard,
             Path directory,
-            Scratch scratch,
             Surroundings surroundings,
-            long mostUndoBytes) {
-        this.mostUndoBytes = mostUndoBytes;
-        this.genesis = genesis;
-        this.origin = origin;
-        this.shard = shard;
-        this.directory = directory;
-        this.scratch = scratch;
-        this.surroundings = surroundings;
-        this.outbox = new Outbox(env, directory.resolve("outbox"));
-        this.foldedRows = new Outbox(env, directory.resolve("fold"));
-        this.halves = new SplitCopier(genesis, scratch, directory.resolve("child"), surroundings, mostUndoBytes);
+            JudgingThreads threads,
+            LedgerLimits limits) {
+        /** Empty for a shard that was split from another. */
+        Optional<Origin.Shard> firstShard() {
+            return origin.shards().stream().filter(first -> first.id() == shard).findFirst();
+        }
     }
 
-    @Override
-    public Proposer.Log logOn(Replica replica) {
-        return Proposer.Log.ofEvents(replica);
+    /** All that a load makes, and the next one replaces. */
+    private record Loaded(Committed committed, ShardFiles files, ShardJudge judge, AuditRounds rounds) {}
+
+    final Setting setting;
+
+    private final int shard;
+    private final Surroundings surroundings;
+    private final Outbox outbox;
+    private final AtomicInteger firstKeptDay = new AtomicInteger();
+    /** Guards the committed state, and keeps the commits that the judge is given in their order. */
+    private final Lock lock = new ReentrantLock();
+
+    private volatile @Nullable Replica replica;
+    private volatile @Nullable Loaded loaded;
+    private volatile @Nullable Standing standing;
+    private volatile long fenceFloor;
+    /** Too little for any slot, until the node first divides its memory. */
+    private volatile long slotAllowance = 1;
+
+    private volatile boolean lacksDisk;
+    /** What another thread has found wrong with the loaded state. */
+    private volatile @Nullable IOException failure;
+    /** Loading again cannot mend this, since the log itself takes a listener over the caps. */
+    private volatile @Nullable AuditException failedAudit;
+
+    LedgerMachine(Setting setting) {
+        this.setting = setting;
+        shard = setting.shard;
+        surroundings = setting.surroundings;
+        outbox = new Outbox(setting.env, setting.directory.resolve("outbox"));
     }
 
-    @Override
-    public boolean beginsAt(Origin other) {
-        return origin.firstMinute() == other.firstMinute();
+    /** How a leader logs through this machine, which that replica feeds. */
+    Proposer.Log logOn(Replica feeding) {
+        replica = feeding;
+        return entry -> Optional.ofNullable(loaded)
+                .map(state -> state.judge.submit(entry))
+                .orElseGet(this::notLeader);
     }
 
-    @Override
-    public Outbox outbox() {
+    boolean beginsAt(Origin other) {
+        return setting.origin.firstMinute() == other.firstMinute();
+    }
+
+    Outbox outbox() {
         return outbox;
     }
 
-    @Override
-    public @Nullable Standing standing() {
+    /** Null while the machine has no state. */
+    @Nullable
+    Standing standing() {
         return standing;
     }
 
-    @Override
-    public long fenceFloor() {
+    /** No batch with a lower try number is judged. */
+    long fenceFloor() {
         return fenceFloor;
     }
 
-    @Override
-    public long neededBytes() {
-        return listenerBytes;
+    /** The memory that listeners take now. */
+    long listenerBytes() {
+        return slotBytes();
     }
 
-    @Override
-    public boolean isWarmingUp() {
-        return false;
+    /** The memory that they would take if this copy led. */
+    long neededBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.judge.neededBytes();
     }
 
-    @Override
-    public boolean isBehind() {
-        return false;
+    /** What its listeners' files take. */
+    long diskBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.files.diskBytes();
     }
 
-    @Override
-    public long listenerBytes() {
-        return listenerBytes;
+    /** About what the next snapshot will write. */
+    long imageBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.files.pendingBytes();
     }
 
-    @Override
-    public long imageBytes() {
-        return listenerBytes - heldArchiveBytes + archivedBytes;
+    /** Whether its files have so much upkeep waiting that the shard should take no more events. */
+    boolean isBehind() {
+        Loaded state = loaded;
+        return state != null && setting.limits.isBehind(state.files, state.judge.neededBytes());
     }
 
-    SplitCopier.Phase splitPhase() {
-        return splitPhase;
+    long slotBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.judge.slotBytes();
     }
 
-    /** Begins to copy out the listeners of the next child, unless that is under way. */
-    void prepareSplit() {
-        try (var _ = takeTurn()) {
-            if (ledger != null) {
-                halves.beginLeaving(ledger);
-            }
+    boolean hasAllowance() {
+        return slotAllowance > 0;
+    }
+
+    /** Whether a lead should wait while it opens its slots. A follower without an allowance stays cold, so none waits for that. */
+    boolean isWarmingUp() {
+        Loaded state = loaded;
+        return state != null && hasAllowance() && !state.judge.isWarm();
+    }
+
+    /** Sets the memory that open slots may take. */
+    void allow(long bytes) {
+        Loaded state = loaded;
+        boolean changed = bytes != slotAllowance;
+        slotAllowance = bytes;
+        if (state != null && changed) {
+            state.judge.review();
         }
     }
 
-    void callOffSplit() throws IOException {
-        try (var _ = takeTurn()) {
-            halves.dropLeaving();
+    /** See {@link Horizon#firstKeptDay}. */
+    void keepFrom(int day) {
+        Loaded state = loaded;
+        if (firstKeptDay.getAndAccumulate(day, Math::max) < day && state != null) {
+            state.judge.review();
+            surroundings.filesGrew();
         }
     }
 
-    /** Asks for a snapshot without the last child's listeners, if that is still to do. */
-    void forgetChildsListeners() {
-        try (var _ = takeTurn()) {
-            if (filesHaveChildsListeners) {
-                filesHaveChildsListeners = false;
+    /** The first day that may not be erased yet, since it is kept or awaits its last audit. Only the files' upkeep may ask. */
+    int firstDayToSpare() {
+        Loaded state = loaded;
+        int kept = firstKeptDay.get();
+        return state == null || failedAudit != null ? kept : Math.min(kept, state.rounds.firstUnauditedDay());
+    }
+
+    /** Takes one step of the files' upkeep, on the one thread that does so, and returns whether there may be more. */
+    boolean tendFiles() throws IOException {
+        Loaded state = loaded;
+        if (state == null) {
+            return false;
+        }
+        try {
+            int kept = firstDayToSpare();
+            boolean erases = state.files.days().stream().anyMatch(day -> day < kept);
+            state.files.eraseBefore(kept);
+            if (erases) {
                 surroundings.listenersDropped(shard);
-            }
-        }
-    }
-
-    /** Takes one short step of a split's copying. Returns whether there may be more. */
-    boolean copySome() {
-        try (var _ = takeTurn()) {
-            return halves.stepLeaving() || halves.phase() == SplitCopier.Phase.COPYING;
-        }
-    }
-
-    /** Takes one short step that frees memory, as entries do too. Returns whether there may be more. */
-    boolean tidySome() {
-        try (var _ = takeTurn()) {
-            if (ledger == null) {
+            } else if (failedAudit != null) {
                 return false;
+            } else if (kept < firstKeptDay.get() || !state.files.work()) {
+                Standing now = standing;
+                return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
-            boolean stepped = ledger.tidy();
-            publish(ledger);
-            return stepped;
+        } catch (AuditException e) {
+            failAudit(e);
+        } catch (DamagedFileException e) {
+            fail(state.files, e);
+            return false;
+        } catch (IOException e) {
+            if (state.equals(loaded)) {
+                throw e;
+            }
+        }
+        tellOfFiles(state);
+        return true;
+    }
+
+    @Override
+    public byte[] apply(long index, byte[] bytes) throws IOException {
+        lock.lock();
+        try {
+            check();
+            Loaded state = current();
+            JudgedEntry entry = JudgedEntry.decode(bytes);
+            Standing before = state.committed.standing();
+            Optional<Committed.Outcome> outcome = state.committed.apply(entry);
+            if (outcome.isEmpty()) {
+                return NOT_APPLIED;
+            }
+            handOn(state, outcome.get());
+            state.judge.applied(entry, bytes.length, state.committed.commit(state.files.reading()));
+            if (before.forgetsDayBy(state.committed.standing())) {
+                surroundings.listenersDropped(shard);
+            }
+            keepFrom(state.committed.standing().firstKeptDay());
+            return APPLIED;
+        } catch (MismatchException e) {
+            AuditException mismatch = new AuditException(String.valueOf(e.getMessage()));
+            failAudit(mismatch);
+            throw mismatch;
+        } catch (IOException | RuntimeException | Error e) {
+            failure = new IOException("ledger " + shard + " could not apply an entry", e);
+            throw e;
+        } finally {
+            lock.unlock();
         }
     }
 
     @Override
-    public byte[] apply(long index, byte[] entry) throws IOException {
-        try (var _ = takeTurn()) {
-            while (unfinished != null && unfinished.isOvertaken(mostUndoBytes, 0)) {
-                imageMoved.awaitUninterruptibly();
-            }
-            Ledger.Effects effects = current().apply(Entry.decode(entry));
-            try (var _ = effects.split()) {
-                for (Chunk chunk : effects.chunks()) {
-                    outbox.append(chunk);
-                    surroundings.chunkAdded();
-                }
-                publish(current());
-                if (effects.chunks().stream().anyMatch(chunk -> chunk.header().isSeal())) {
-                    surroundings.sealed();
-                }
-                halves.follow(entry, effects);
-                filesHaveChildsListeners |= effects.split() != null;
-            }
-            if (effects.forgotDay()) {
-                surroundings.listenersDropped(shard);
-            }
-            return Entry.encodeAnswer(effects.verdicts());
+    public List<Part> erasablePartsOf(byte[] entry) {
+        return !JudgedEntry.isOne(entry)
+                ? List.of()
+                : JudgedEntry.decode(entry).days().stream()
+                        .map(part -> new Part(part.day(), part.effects().offset(), part.effectBytes()))
+                        .toList();
+    }
+
+    @Override
+    public void check() throws IOException {
+        IOException found = failedAudit != null ? failedAudit : failure;
+        if (found != null) {
+            throw found;
         }
+    }
+
+    @Override
+    public boolean keepsStateInFiles() {
+        return true;
+    }
+
+    @Override
+    public boolean isStateFile(Path file) {
+        return ShardFiles.isStoredFile(file);
     }
 
     @Override
     public Remainder snapshot(Path snapshot) throws IOException {
-        try (var _ = takeTurn()) {
-            dropUnfinished();
-            List<Path> inherited = outbox.linkInto(snapshot);
-            Image image = current().image();
-            unfinished = image;
-            long archived = current().archivedBytes();
+        lock.lock();
+        try {
+            check();
+            Loaded state = current();
+            Remainder rows = linkOutbox(snapshot);
+            byte[] committed = state.committed.encode();
+            Capture capture = state.files.capture(state.files.range());
             return () -> {
-                write(image, snapshot);
-                ArchivedBytes.write(snapshot, archived);
-                // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
-                for (Path file : inherited) {
-                    Manifest.verifyVouched(file);
-                }
+                write(committed, capture, snapshot);
+                rows.write();
             };
+        } finally {
+            lock.unlock();
         }
     }
 
     @Override
     public void restore(Path snapshot) throws IOException {
-        try (var _ = takeTurn()) {
-            dropState();
-            Ledger restored = load(snapshot);
-            ledger = restored;
-            outbox.restart(restored.end(), snapshot);
-            publish(restored);
-            endLoad();
-        }
+        close();
+        load(snapshot);
     }
 
     /** A shard that was split from another stays without state until it gets a snapshot. */
     @Override
     public void reset() throws IOException {
-        try (var _ = takeTurn()) {
-            close();
-            ledger = firstState().orElse(null);
-            if (ledger != null) {
-                outbox.restart(ledger.end(), null);
-                publish(ledger);
-            }
+        close();
+        Optional<Committed> first =
+                setting.firstShard().map(own -> Committed.empty(setting.genesis, setting.origin, own));
+        if (first.isPresent()) {
+            outbox.restart(first.get().end(), null);
+            takeOver(first.get());
         }
-    }
-
-    @Override
-    public void keepFrom(int day) {
-        firstKeptDay = day;
-    }
-
-    @Override
-    public boolean holdsOverdue(Optional<Path> snapshot) throws IOException {
-        int day = firstKeptDay;
-        return Minutes.day(origin.firstMinute()) < day
-                && (snapshot.isEmpty()
-                        || LedgerFile.standingIn(LedgerFile.in(snapshot.get())).firstKeptDay() < day);
-    }
-
-    /** The outbox stays, since its rows are committed and counters may still need them. */
-    @Override
-    public void fold(Optional<Path> snapshot, Entries entries, Path into) throws IOException {
-        if (!mayLoad(snapshot)) {
-            throw new IOException("it lacks the memory to erase its listeners");
-        }
-        List<Integer> seeded;
-        try (var _ = takeTurn()) {
-            seeded = ledger == null ? List.of() : ledger.standing().children();
-            dropLedger();
-        }
-        try (Ledger folded = snapshot.isPresent()
-                        ? load(snapshot.get())
-                        : firstState().orElseThrow();
-                Outbox rows = foldedRows) {
-            rows.restart(folded.end(), snapshot.orElse(null));
-            entries.forEach(entry -> {
-                Ledger.Effects effects = folded.apply(Entry.decode(entry));
-                try (Ledger.Split split = effects.split()) {
-                    // The split may not be committed, so a fold cannot seed its child.
-                    if (split != null && !seeded.contains(split.child()) && !surroundings.holdsChild(split.child())) {
-                        throw new IOException("it cannot erase its listeners, since its log holds an unfinished split");
-                    }
-                }
-                for (Chunk chunk : effects.chunks()) {
-                    rows.append(chunk);
-                }
-            });
-            folded.forgetBefore(firstKeptDay);
-            var _ = rows.linkInto(into);
-            write(folded.image(), into);
-            ArchivedBytes.write(into, folded.archivedBytes());
-        } finally {
-            endLoad();
-        }
-    }
-
-    private Optional<Ledger> firstState() {
-        return origin.shards().stream()
-                .filter(first -> first.id() == shard)
-                .findFirst()
-                .map(first -> Ledger.empty(genesis, scratch, origin, first));
-    }
-
-    void setStoresOnly(boolean storesOnly) {
-        this.storesOnly = storesOnly;
-        if (storesOnly) {
-            putOffBytes = 0;
-        }
-    }
-
-    /** The memory that a load waits for; 0 if none does. */
-    long putOffBytes() {
-        long bytes = putOffBytes;
-        return bytes == 0 ? 0 : bytes + scratch.overflowOf(putOffArchivedBytes);
-    }
-
-    /** Has its state dropped soon, and waits for the memory to load as much again. */
-    void giveUp() {
-        putOff(listenerBytes - heldArchiveBytes, archivedBytes);
-    }
-
-    void takeUp() {
-        putOffBytes = 0;
-    }
-
-    private void putOff(long bytes, long archived) {
-        putOffArchivedBytes = archived;
-        putOffBytes = Math.max(1, bytes);
-    }
-
-    @Override
-    public boolean mayLoad(Optional<Path> snapshot) throws IOException {
-        // If the file is missing, the restore finds the damage.
-        Optional<Path> file = snapshot.map(LedgerFile::in).filter(Files::exists);
-        long archived = file.isPresent() ? ArchivedBytes.read(snapshot.orElseThrow()) : 0;
-        long bytes = file.isPresent() ? Math.max(0, Files.size(file.get()) - archived) : 0;
-        if (putOffBytes == 0) {
-            // The load first drops the state that is here, with its files.
-            long overflow = scratch.expect(this, Math.max(0, archived - (archivedBytes - heldArchiveBytes)));
-            if (!surroundings.admitsLoad(shard, bytes + overflow - listenerBytes)) {
-                scratch.expectNothing(this);
-                putOff(bytes, archived);
-            }
-        }
-        return putOffBytes == 0;
     }
 
     @Override
@@ -392,14 +358,9 @@ final class LedgerMachine implements ShardMachine {
         surroundings.copyEnded(shard);
     }
 
-    @Override
-    public boolean lacksDisk() {
+    /** Whether the last snapshot that was offered did not fit on the disk. */
+    boolean lacksDisk() {
         return lacksDisk;
-    }
-
-    @Override
-    public boolean storesOnly() {
-        return storesOnly || putOffBytes > 0;
     }
 
     @Override
@@ -407,110 +368,230 @@ final class LedgerMachine implements ShardMachine {
         surroundings.mayLead();
     }
 
-    /** Without an outbox, the copy sends counters to the others. */
-    @Override
-    public void unload() throws IOException {
-        close();
-    }
-
     @Override
     public void close() throws IOException {
-        try {
-            dropState();
-        } finally {
-            endLoad();
-        }
-    }
-
-    private void endLoad() {
-        scratch.expectNothing(this);
-        surroundings.loadEnded(shard);
-    }
-
-    private void dropState() throws IOException {
-        try (var _ = takeTurn()) {
-            dropLedger();
-            outbox.close();
-            Directories.deleteTree(directory);
-        }
-    }
-
-    private void dropLedger() throws IOException {
-        standing = null;
-        listenerBytes = 0;
-        archivedBytes = 0;
-        heldArchiveBytes = 0;
-        dropUnfinished();
-        halves.dropLeaving();
-        if (ledger != null) {
-            ledger.close();
-            ledger = null;
-        }
-    }
-
-    private Ledger current() throws IOException {
-        if (ledger == null) {
-            throw new IOException("ledger " + shard + " has no state here");
-        }
-        return ledger;
-    }
-
-    private void publish(Ledger changed) {
-        listenerBytes = changed.listenerBytes();
-        archivedBytes = changed.archivedBytes();
-        heldArchiveBytes = changed.heldArchiveBytes();
-        fenceFloor = changed.fenceFloor();
-        standing = changed.standing();
-    }
-
-    private void dropUnfinished() {
-        if (unfinished != null) {
-            unfinished.close();
-            imageMoved.signalAll();
-            unfinished = null;
-        }
-    }
-
-    private Ledger load(Path snapshot) throws IOException {
-        Path file = LedgerFile.in(snapshot);
-        Optional<Ledger> inMemory =
-                file.endsWith(LedgerFile.SEED) ? surroundings.claimFirstState(shard) : Optional.empty();
-        return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, scratch, file);
-    }
-
-    private void write(Image image, Path snapshot) throws IOException {
-        try (var out = new LedgerFile(snapshot.resolve(LedgerFile.IMAGE))) {
-            for (byte[] piece = next(image); piece != null; piece = next(image)) {
-                out.add(piece);
-            }
-            out.commit();
-        } finally {
-            try (var _ = takeTurn()) {
-                image.close();
-                imageMoved.signalAll();
-            }
-        }
-    }
-
-    private byte @Nullable [] next(Image image) {
-        try (var _ = takeTurn()) {
-            imageMoved.signalAll();
-            return image.next();
-        }
-    }
-
-    private interface Turn extends AutoCloseable {
-        @Override
-        void close();
-    }
-
-    /** The end of a turn shows other threads how far it has taken a split. */
-    @SuppressWarnings("LockNotBeforeTry") // The caller's try-with-resources unlocks.
-    private Turn takeTurn() {
         lock.lock();
-        return () -> {
-            splitPhase = halves.phase();
+        try {
+            Loaded state = loaded;
+            loaded = null;
+            standing = null;
+            failure = null;
+            if (state != null) {
+                state.judge.close();
+                state.files.close();
+            }
+            outbox.close();
+            DayKeys.discard(setting.directory);
+        } finally {
             lock.unlock();
+        }
+    }
+
+    /** Whether the snapshot has a state of this kind. */
+    static boolean isIn(Path snapshot) {
+        return Files.exists(snapshot.resolve(STATE_FILE));
+    }
+
+    final boolean isLoaded() {
+        return loaded != null;
+    }
+
+    /** Whether it has the first state of a shard that began empty. Only the applying thread may ask. */
+    final boolean isBlank() {
+        Loaded state = loaded;
+        return state != null && state.committed.isBlank();
+    }
+
+    final void load(Path snapshot) throws IOException {
+        Committed committed;
+        try (var in = new ChecksummedInput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
+            committed = Committed.decode(setting.genesis, in.readSized());
+        }
+        ShardFiles files = ShardFiles.restore(setting.env, listenersFolder(), snapshot, setting.limits.files());
+        outbox.restart(committed.end(), snapshot);
+        begin(committed, files);
+    }
+
+    /** Goes on from that state without any listeners. The outbox must end where the state does. */
+    final void takeOver(Committed committed) throws IOException {
+        HashRange range = committed.standing().range();
+        begin(committed, ShardFiles.empty(setting.env, listenersFolder(), range, setting.limits.files()));
+    }
+
+    /** See {@link hushcount.server.ledger.protocol.Host#findOlderIds}. */
+    void findOlderIds(EventColumns events, int[] countedMinutes) {
+        Arrays.fill(countedMinutes, -1);
+    }
+
+    /** Comes before a child's first snapshot is handed to Raft. */
+    void addToSeed(Path seed) throws IOException {}
+
+    final Remainder linkOutbox(Path snapshot) throws IOException {
+        List<Path> inherited = outbox.linkInto(snapshot);
+        // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
+        return () -> {
+            for (Path file : inherited) {
+                Manifest.verifyVouched(file);
+            }
         };
+    }
+
+    /** Takes an entry's chunks to the outbox, and shows other threads how far the shard has come. */
+    final void handOn(List<Chunk> chunks, Standing now, long floor) throws IOException {
+        for (Chunk chunk : chunks) {
+            outbox.append(chunk);
+            surroundings.chunkAdded();
+        }
+        publish(now, floor);
+        if (chunks.stream().anyMatch(chunk -> chunk.header().isSeal())) {
+            surroundings.sealed();
+        }
+    }
+
+    final void publish(Standing now, long floor) {
+        fenceFloor = floor;
+        standing = now;
+    }
+
+    final Path newSeed() throws IOException {
+        Path seed = setting.directory.resolve("child");
+        Directories.deleteTree(seed);
+        return Files.createDirectories(seed);
+    }
+
+    private void begin(Committed committed, ShardFiles files) {
+        firstKeptDay.accumulateAndGet(
+                Math.max(files.firstKeptDay(), committed.standing().firstKeptDay()), Math::max);
+        var judge = new ShardJudge(
+                setting.env,
+                setting.genesis,
+                shard,
+                new Owner(files),
+                setting.threads,
+                setting.limits.judging(),
+                committed.commit(files.reading()));
+        loaded = new Loaded(committed, files, judge, new AuditRounds(files));
+        publish(committed.standing(), committed.fenceFloor());
+        judge.review();
+        surroundings.filesGrew();
+    }
+
+    /** The rows go first, since a release waits for a seal. */
+    private void handOn(Loaded state, Committed.Outcome outcome) throws IOException {
+        handOn(outcome.chunks(), state.committed.standing(), state.committed.fenceFloor());
+        if (outcome.firstWholeDay() > 0) {
+            keepFrom(outcome.firstWholeDay());
+            state.files.eraseBefore(outcome.firstWholeDay());
+        }
+        if (outcome.child() != null) {
+            splitOff(state, outcome.child());
+        }
+        for (Committed.DayEffects part : outcome.effects()) {
+            state.files.append(part.day(), part.calibration(), part.effects());
+            state.rounds.noteEffects(part.day());
+        }
+        if (state.files.pendingBytes() >= setting.limits.files().runBytes()) {
+            surroundings.filesGrew();
+        }
+    }
+
+    /**
+     * The child links to the same files, so nothing is copied. Entries wait for this, or a snapshot of the parent could pass the
+     * split while the child's state is not safe.
+     */
+    private void splitOff(Loaded state, Committed.Child child) throws IOException {
+        Path seed = newSeed();
+        addToSeed(seed);
+        write(
+                child.state().encode(),
+                state.files.capture(child.state().standing().range()),
+                seed);
+        surroundings.childBorn(child.shard(), seed);
+        state.files.narrowTo(state.committed.standing().range());
+    }
+
+    /** Whoever adopts the snapshot syncs it. */
+    private static void write(byte[] committed, Capture capture, Path snapshot) throws IOException {
+        try (capture;
+                var out = new ChecksummedOutput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
+            capture.writeInto(snapshot);
+            out.writeSized(committed);
+            out.commitUnsynced();
+        }
+    }
+
+    /** After an entry has failed halfway, the files and the committed state no longer belong together. */
+    private void tellOfFiles(Loaded state) {
+        lock.lock();
+        try {
+            if (state.equals(loaded) && failure == null && failedAudit == null) {
+                state.judge.filesChanged(state.committed.commit(state.files.reading()));
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void failAudit(AuditException finding) {
+        failedAudit = finding;
+        surroundings.auditFailed(
+                new FailedAudit(setting.origin.firstMinute(), shard, String.valueOf(finding.getMessage())));
+    }
+
+    private void fail(ShardFiles files, IOException cause) {
+        Loaded state = loaded;
+        if (state != null && state.files.equals(files)) {
+            failure = cause;
+        }
+    }
+
+    private Loaded current() throws IOException {
+        return Optional.ofNullable(loaded).orElseThrow(() -> new IOException("ledger " + shard + " has no state here"));
+    }
+
+    private Path listenersFolder() {
+        return setting.directory.resolve("listeners");
+    }
+
+    private <T> CompletableFuture<T> notLeader() {
+        return CompletableFuture.failedFuture(new NotLeaderException(shard, Optional.empty()));
+    }
+
+    private final class Owner implements ShardJudge.Owner {
+        private final ShardFiles files;
+
+        Owner(ShardFiles files) {
+            this.files = files;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> propose(byte[] entry) {
+            Replica feeding = replica;
+            Loaded state = loaded;
+            boolean isPresent = state != null && state.files.equals(files);
+            return feeding == null || !isPresent
+                    ? notLeader()
+                    : feeding.propose(entry).thenApply(answer -> answer.length > 0);
+        }
+
+        @Override
+        public int firstKeptDay() {
+            return firstKeptDay.get();
+        }
+
+        @Override
+        public long slotAllowance() {
+            return slotAllowance;
+        }
+
+        @Override
+        public void findOlderIds(EventColumns events, int[] countedMinutes) {
+            LedgerMachine.this.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public void failed(IOException cause) {
+            fail(files, cause);
+        }
     }
 }

@@ -2,6 +2,7 @@ package hushcount.privacy.estimate.filter;
 
 import static hushcount.privacy.estimate.Belief.square;
 
+import hushcount.privacy.Interval;
 import java.util.List;
 
 /** What each piece of a period is scaled up by in one group, and how wrong that may be for a key that was played just then. */
@@ -43,8 +44,7 @@ final class Profile {
             double within = WAY_TO_NEIGHBOUR * Math.max(stepTo(pieces, i, i - 1), stepTo(pieces, i, i + 1));
             down[i] = Math.min(
                     ratios[i], hypot(Math.max(0, ratios[i] - pieces.get(i).lowestRatio()), within));
-            up[i] = hypot(
-                    Math.max(0, pieces.get(i).highestRatio(DoubtReader.RULED_OUT) - ratios[i]) + unmeasured[i], within);
+            up[i] = hypot(Math.max(0, pieces.get(i).highestRatio(Interval.Z_95) - ratios[i]) + unmeasured[i], within);
         }
     }
 

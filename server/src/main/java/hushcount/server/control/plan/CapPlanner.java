@@ -11,10 +11,9 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.ledger.legacy.table.ListenerBytes;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
-import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import java.util.List;
@@ -101,11 +100,8 @@ public final class CapPlanner {
                         .orElseGet(env::memoryBytes))
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
-        int copies = Math.min(
-                LedgerShard.DECIDING_COPIES,
-                state.topology().ledgers().getFirst().placement().target().size());
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies, ListenerBytes::atMost);
+                new MemoryShares(smallest).plannedForListeners() * holders.size(), ListenerBytes::atMost);
     }
 
     private static Caps capsOf(Day day) {
