@@ -27,20 +27,20 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
      *
      * @param sensitivity one listener's largest L2 norm on them, over the square root of their share of the budget
      * @param keysTouched the most of them that one listener can add to before a {@link Rise}
+     * @param releases how many values with noise of their own each has in a day
      * @param largestRise the largest factor by which their points may rise
      */
-    private record Part(double sensitivity, int keysTouched, int largestRise) {
+    private record Part(double sensitivity, int keysTouched, int releases, int largestRise) {
         Part(double sensitivity, int keysTouched) {
-            this(sensitivity, keysTouched, 1);
+            this(sensitivity, keysTouched, Tree.MINUTES, 1);
         }
 
-        /** A key's error is convex in its scale, so that of any period is at most the sum of the two extremes'. */
+        /** A key's error is convex in its scale, so that of any period is at most the larger of the two extremes'. */
         SamplerError samplerError(double multiplier) {
             double scale = multiplier * sensitivity;
-            SamplerError first = SamplerError.ofKeys(keysTouched * largestRise, scale);
-            return largestRise == 1
-                    ? first
-                    : first.plus(SamplerError.ofKeys(keysTouched * largestRise, scale * Math.sqrt(largestRise)));
+            SamplerError first = SamplerError.ofKeys(keysTouched * largestRise, scale, releases);
+            SamplerError last = SamplerError.ofKeys(keysTouched * largestRise, scale * Math.sqrt(largestRise), releases);
+            return first.sum() >= last.sum() ? first : last;
         }
     }
 
@@ -109,8 +109,11 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (caps.selfSet() ? Activity.SHARE : 0)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
-            Caps own = key.caps().beside(caps);
-            parts.add(new Part(Math.sqrt(own.points() / (key.share() * forKeys)), own.points(), own.largestRise()));
+            Caps own = key.capsBeside(caps, 1);
+int points = own.points();
+            int releases =
+                    key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;
+            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases, own.largestRise()));
         }
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();

@@ -112,10 +112,10 @@ public record Calibration(
         return new Calibration(parameters, levelShares, z, anchorZ, scales, floors, preferredKeys, newRises);
     }
 
-    /** The rises at which a key gets a new tree: all of them, unless it has points of its own or measures activity or delays. */
+    /** The rises at which a key gets a new tree: all of them, unless it has points of its own, stands alone, or measures activity or delays. */
     public List<Rise> risesOf(int keyIndex) {
         boolean follows = !rises.isEmpty()
-                && (Tallies.isTally(keyIndex) ? keyIndex < Activity.KEY_INDEX : parameters.capsOf(keyIndex).selfSet());
+                && (Tallies.isTally(keyIndex) ? keyIndex < Activity.KEY_INDEX : parameters.capsOf(keyIndex).largestRise() > 1);
         return follows ? rises : List.of();
     }
 
@@ -124,7 +124,7 @@ public record Calibration(
         int factor = Rise.factorAt(rises, minute);
         return factor == 1
                 ? parameters.capsOf(keyIndex)
-                : parameters.keys().get(keyIndex).caps().beside(parameters.caps().risen(factor));
+                : parameters.keys().get(keyIndex).capsBeside(parameters.caps(), factor);
     }
 
     /**
@@ -147,17 +147,42 @@ public record Calibration(
         return preferredKeys == null ? PreferredKeys.Filter.NONE : preferredKeys.filter();
     }
 
+    /** It also takes the index of a reserved key. */
+    public Publishing publishing(int keyIndex) {
+        return Tallies.isTally(keyIndex)
+                ? Publishing.MINUTELY
+                : parameters.keys().get(keyIndex).rule().publishing();
+    }
+
+    /** That of an encoded key on this day, or null if it has the day's own tree. */
+    public @Nullable Timetable timetable(int day, byte[] key, int offset, int length) {
+        Publishing publishing = publishing(KeyCodec.keyIndex(key, offset));
+        return switch (publishing) {
+            case MINUTELY -> null;
+            case HOURLY, DAILY -> Timetable.of(publishing);
+            case WATCHED ->
+                WatchList.timetableOf(KeyCodec.decode(key, offset, length).getLast(), day);
+        };
+    }
+
     public RuleVersions versions() {
         return parameters.versions();
     }
 
-    /** The standard deviation of a key's noise. */
+    /** The standard deviation of a key's noise. For the watch list it is the most that any key has in any minute. */
     public double stddev(int keyIndex, int minute) {
         Objects.checkIndex(minute, Tree.MINUTES);
+        Publishing publishing = publishing(keyIndex);
+        if (publishing != Publishing.MINUTELY) {
+            return scale(keyIndex)
+                    * (publishing == Publishing.WATCHED
+                            ? WatchList.MOST_STDDEV
+                            : Math.sqrt(Timetable.of(publishing).covariance(minute, minute)));
+        }
         return scale(keyIndex) * Math.sqrt(covariance(keyIndex, minute, minute));
     }
 
-    /** The standard deviation of the difference between one key's noise at two minutes of the day. */
+    /** The standard deviation of the difference between one key's noise at two minutes of the day, under the day's own tree. */
     public double stddevOfChange(int keyIndex, int from, int to) {
         double variance = covariance(keyIndex, from, from) + covariance(keyIndex, to, to) - 2 * covariance(keyIndex, from, to);
         return scale(keyIndex) * Math.sqrt(variance);
@@ -193,7 +218,9 @@ public record Calibration(
             double choices = Rise.weightedChoices(Rise.periodAt(rises, minute), minute);
             deviations = Math.sqrt(deviations * deviations + 2 * StrictMath.log(choices));
         }
-        return floors.get(keyIndex) + mostOnOneKey(keyIndex, minute) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
+        // Each further tree is rounded by itself.
+        int rounding = Rise.periodAt(risesOf(keyIndex), minute);
+        return floors.get(keyIndex) + mostOnOneKey(keyIndex, minute) + rounding + (long) Math.ceil(deviations * stddev(keyIndex, minute));
     }
 
     /** The same for one of the {@link KnownKeys}, in a minute in which they are tested. */

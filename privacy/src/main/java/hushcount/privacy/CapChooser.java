@@ -118,12 +118,26 @@ public final class CapChooser {
         return choose(settings, null, Memory.UNLIMITED);
     }
 
+    /** At least the sampler's error of any caps that could have been chosen for a day of self-set caps. */
+    static SamplerError largestSamplerError(Parameters day) {
+        SamplerError ofMost = Budget.of(withMostPoints(day)).samplerError();
+        if (!day.versions().capsCanRise()) {
+            return ofMost;
+        }
+        // Caps that may rise also pay for as many keys at their first scale, where a key's error can be the larger.
+        int factor = Rise.FACTORS.getLast();
+        Caps caps = day.caps().withoutRises();
+        return day.tryCaps(new Caps(MOST_POINTS / factor, caps.perKey(), 0, caps.repeats(), caps.selfSetting()))
+                .map(first -> Budget.of(first).samplerError().times(factor).plus(ofMost))
+                .orElse(ofMost);
+    }
+
     /** A day of self-set caps with at least as many points as could have been chosen for it. */
-    static Parameters withMostPoints(Parameters day) {
-        Parameters most = day;
+    private static Parameters withMostPoints(Parameters day) {
+        Parameters most = day.withCaps(day.caps().withoutRises());
         for (int step = Integer.highestOneBit(MOST_POINTS); step > 0; step /= 2) {
             Caps caps = most.caps();
-            int points = Math.clamp(MOST_POINTS / caps.largestRise(), caps.points(), caps.points() + step);
+            int points = Math.clamp(MOST_POINTS, caps.points(), caps.points() + step);
             most = day.tryCaps(new Caps(points, caps.perKey(), 0, caps.repeats(), caps.selfSetting()))
                     .orElse(most);
         }

@@ -128,6 +128,12 @@ public record Caps(
         return selfSetting == null || selfSetting.fitting() == null ? 1 : selfSetting.fitting().largestRise();
     }
 
+    Caps withoutRises() {
+        return selfSetting == null || largestRise() == 1
+                ? this
+                : new Caps(points, perKey, 0, repeats, selfSetting.with(new Fitting(false, 1)));
+    }
+
     /** The caps after a rise by this factor, as they would be on a day that had them from its start. */
     Caps risen(int factor) {
         SelfSetting setting = Objects.requireNonNull(selfSetting);

@@ -60,7 +60,7 @@ public final class TallyRule {
         tiered = parameters.versions().talliesHaveTiers();
         talliesFilling = parameters.versions().talliesFilling();
         Caps caps = parameters.capsOf(keyIndex);
-        int ownFactor = caps.selfSet() ? factor : 1;
+        int ownFactor = caps.largestRise() > 1 ? factor : 1;
         int points = caps.points() * ownFactor;
         long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points() * factor, LEAST_POINTS), Tallies.NORM);
         if (tiered) {

@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,17 +114,21 @@ class RiseTest {
     }
 
     @Test
-    void aRollupWithItsOwnPointsKeepsThemAndItsNoise() {
-        KeySpec own = new KeySpec(List.of("track"), 0.2, new RollupCaps(10, null, null));
+    void aRollupWithItsOwnPointsOrItsOwnTreeKeepsItsPointsAndItsNoise() {
+        assertKeeps(10, new KeySpec(List.of("track"), 0.2, new RollupCaps(10, null, null)));
+        assertKeeps(240, new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, HOURLY));
+    }
+
+    private static void assertKeeps(int points, KeySpec own) {
         Calibration frozen = Calibration.of(CapChooser.firstDay(Fixtures.plain(Caps.DEFAULT, own)));
         Calibration risen = frozen.withRises(RISES);
         Admission admission = new Admission(risen);
         int onRollup = 0;
-        for (int play = 0; play < 100; play++) {
+        for (int play = 0; play < 300; play++) {
             Arrays.fill(admission.keyStates, 0);
             onRollup += new Additions().offer(admission, 100, play, 0) >>> 1;
         }
-        assertThat(onRollup).isEqualTo(10);
+        assertThat(onRollup).isEqualTo(points);
         assertThat(risen.stddev(1, 100)).isEqualTo(frozen.stddev(1, 100));
         assertThat(risen.stddev(0, 100)).isGreaterThan(Math.sqrt(20) * frozen.stddev(0, 100));
     }
@@ -141,11 +146,26 @@ class RiseTest {
         assertThat(tails / Normal.tail(FIRST_DAY.anchorZ())).isBetween(0.6, 7.0 / 8);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 2, 6, 20})
+    void theTotalOverDaysAllowsForAnyCapsThatMayRise(double epsilon) {
+        Parameters settings = Parameters.DEFAULT.withEpsilon(epsilon);
+        SamplerError allowed = CapChooser.largestSamplerError(settings);
+        for (int factor : Rise.FACTORS) {
+            for (int points : new int[] {48, 240, 64_000 / factor / 24 * 24}) {
+                SelfSetting mayRise = SelfSetting.WITHOUT_HINTS.with(new Fitting(false, factor));
+                SamplerError error = Budget.of(settings.withCaps(new Caps(points, 4, 0, Repeats.SPACED, mayRise))).samplerError();
+                assertThat(error.sum()).isLessThanOrEqualTo(allowed.sum());
+                assertThat(error.sumOfSquares()).isLessThanOrEqualTo(allowed.sumOfSquares());
+            }
+        }
+    }
+
     @Test
     void capsCannotRiseFurtherThanTheSamplersReserveAllows() {
         Parameters mayRise = FIRST_DAY.parameters();
         assertThat(Budget.of(mayRise).samplerError().sumOfSquares())
-                .isGreaterThan(SamplerError.ofKeys(240 * 250, FIRST_DAY.scale(0) * Math.sqrt(250)).sumOfSquares());
+                .isGreaterThan(SamplerError.ofKeys(240 * 250, FIRST_DAY.scale(0) * Math.sqrt(250), MINUTES).sumOfSquares());
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Calibration.of(Parameters.DEFAULT).withRises(RISES));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import hushcount.privacy.Delays;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,13 +74,13 @@ class AuditTest {
     }
 
     @Test
-    void aListenerWhoSpendsOnBothSidesOfARiseFitsTheBudgetOnlyIfTheNoiseRisesToo() {
+    void aListenerWhoSpendsAllAfterARiseFitsTheBudgetOnlyIfTheNoiseRisesToo() {
         Audit rising = new Audit(Scenario.RISING);
         Audit.Outcome sound = rising.run(Bug.NONE, 8000, 1);
         Audit.Outcome planted = rising.run(Bug.RISE_WITHOUT_NOISE, 8000, 1);
 System.out.println("AUDIT "+sound+planted+rising.allowedShift());
         assertThat(rising.refutes(sound)).isFalse();
-        assertThat(sound.exactShift()).isGreaterThan(0.75 * rising.allowedShift());
+        assertThat(sound.exactShift()).isGreaterThan(0.9 * rising.allowedShift());
         assertThat(rising.refutes(planted)).isTrue();
     }
 
@@ -103,5 +104,19 @@ System.out.println("AUDIT "+sound+planted+rising.allowedShift());
         boolean planted = tested != KnownKeyGame.Tested.ALL;
         assertThat(outcome.measured().epsilon() > KnownKeyGame.CLAIM.epsilon()).isEqualTo(planted);
         assertThat(outcome.unexplained() > 0).isEqualTo(planted);
+    }
+
+    @Test
+    void theWorstListenerOfRollupsFromTheCatalogueAndTheWatchListComesCloseToTheBudget() throws IOException {
+        Audit.Outcome outcome = RollupGame.play(RollupGame.Planted.NONE, 2000, 1);
+
+        assertThat(outcome.exactShift()).isBetween(0.95 * RollupGame.ALLOWED_SHIFT, RollupGame.ALLOWED_SHIFT);
+        assertThat(outcome.measured().shift()).isBetween(0.7 * outcome.exactShift(), outcome.exactShift());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    void aLedgerThatChargesThemTooLittlePassesIt(RollupGame.Planted bug) throws IOException {
+        assertThat(RollupGame.play(bug, 250, 1).exactShift()).isGreaterThan(RollupGame.ALLOWED_SHIFT);
     }
 }

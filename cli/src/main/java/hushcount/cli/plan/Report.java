@@ -8,6 +8,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RollupRule;
 import hushcount.server.settings.Settings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -147,7 +148,7 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
         String course =
                 "The caps set themselves, and would settle at %s if the nodes' memory allows. Recommended caps that differ are fixed ones."
                         .formatted(describe(settled.caps()));
-        return settled.caps().points() < 3 * first.caps().points()
+        return settled.caps().points() < 3 * first.parameters().caps().points()
                 ? List.of(course)
                 : List.of(
                         course,
@@ -159,6 +160,14 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
     }
 
     private Optional<String> rollupFinding(RollupOutlooks rollup) {
+        if (!parameters().keys().get(rollup.keyIndex()).rule().equals(RollupRule.PLAIN)) {
+            return Optional.of(
+                    "The rollup %s has noise of %s at midnight. What its caps refuse was not simulated, since it has from_catalogue, where or publish."
+                            .formatted(
+                                    rollup.name(),
+                                    grouped(Math.round(Calibration.of(parameters())
+                                            .stddev(rollup.keyIndex(), Minutes.PER_DAY - 1)))));
+        }
         if (!rollup.wasSimulated()) {
             return Optional.of(
                     "The rollup %s was not simulated: simulated listeners have only track, region and type. Give a file of events."

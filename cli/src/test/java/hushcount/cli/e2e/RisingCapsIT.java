@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 class RisingCapsIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-05T00:00:00Z");
     private static final String SETTINGS = "privacy.epsilon = 200";
-    private static final int START = 23 * 60;
+    private static final int START = 22 * 60 + 20;
     private static final int END = START + 10;
     private static final int LISTENERS = 1100;
     private static final int EVENTS_A_MINUTE = 28;

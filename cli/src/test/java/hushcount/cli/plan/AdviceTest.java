@@ -60,8 +60,8 @@ class AdviceTest {
                         .limit(2)
                         .map(each -> each.forecast().cappedShare()))
                 .satisfiesExactly(
-                        first -> assertThat(first).isGreaterThan(0.85),
-                        settled -> assertThat(settled).isBetween(0.05, 0.35));
+                        first -> assertThat(first).isBetween(0.05, 0.35),
+                        settled -> assertThat(settled).isBetween(0.02, 0.35));
         assertThat(report.findings()).anyMatch(finding -> finding.contains("caps.expected_events"));
     }
 

@@ -1,6 +1,7 @@
 package hushcount.privacy.noise;
 
 import hushcount.privacy.Require;
+import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -63,6 +64,14 @@ public final class Salts {
 
     public List<Rise> rises() {
         return rises;
+    }
+
+    /** By a timetable's leaves in place of minutes. Each leaf has the salt of its last minute, in which it is published. */
+    Salts byLeaf(Timetable timetable) {
+        int[] firstLeaves = Arrays.stream(firstMinutes)
+                .map(minute -> Math.max(0, minute - timetable.first()) / timetable.step())
+                .toArray();
+        return new Salts(firstLeaves, values, lastSeed, List.of());
     }
 
     /** Each adds to the work of every later value. */

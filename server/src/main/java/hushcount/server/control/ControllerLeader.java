@@ -1,6 +1,7 @@
 package hushcount.server.control;
 import hushcount.server.control.plan.RisePlanner;
 
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -18,6 +19,7 @@ import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.plan.CapPlanner;
+import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
 import hushcount.server.control.release.Calendar;
@@ -69,7 +71,7 @@ final class ControllerLeader {
             ClusterClock clock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            KnownKeysDrafter drafter) {}
+            KnownKeysDrafter drafter, LocalFiles files) {}
 
     private final Environment env;
     private final Office office;
@@ -81,6 +83,7 @@ final class ControllerLeader {
     private final CapPlanner caps;
     private final RisePlanner rises;
     private final KnownKeysPlanner knownKeys;
+    private final CataloguePlanner catalogues;
     private final WitnessedLog log;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
@@ -99,6 +102,7 @@ final class ControllerLeader {
         caps = new CapPlanner(env, office.counters(), nodeReports);
         rises = new RisePlanner(env, office.counters(), caps);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
+        catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
@@ -239,11 +243,22 @@ final class ControllerLeader {
         // Both are asked every time, so that their waits run side by side.
         Optional<Parameters> parameters = caps.next(state(), nowMillis);
         Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), nowMillis);
-        return parameters.flatMap(chosen -> known.map(choice -> new DayPlan(
-                day,
-                Calibration.of(chosen).preferring(choice.preferred()),
-                DaySecret.generate(env.secureRandom()),
-                choice.file())));
+        if (parameters.isEmpty() || known.isEmpty()) {
+            return Optional.empty();
+        }
+        return catalogues.next(state(), nowMillis).map(frozen -> {
+            Parameters chosen =
+                    frozen.applyTo(parameters.get(), state().policy().settings().watch());
+            return new DayPlan(
+                            day,
+                            Calibration.of(chosen).preferring(known.get().preferred()),
+                            DaySecret.generate(env.secureRandom()),
+                            known.get().file())
+                    .withCatalogue(
+                            chosen.needCatalogue() && frozen.catalogue().rows() > 0
+                                    ? frozen.catalogue().id()
+                                    : null);
+        });
     }
 
     private ControllerState state() {

@@ -2,6 +2,7 @@ package hushcount.server.http;
 import hushcount.privacy.Rise;
 
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Schedule;
@@ -11,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * How fast each analyst's token may read on this node. Operators are trusted, and have no limits.
@@ -93,8 +95,16 @@ final class TokenLimits {
                 .takeWhile(day -> !day.closed())
                 .map(day -> day.plan().calibration())
                 .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
-                .mapToInt(day -> day.parameters().mostKeysTouched() * Rise.factorOf(day.rises(), day.rises().size()))
+                .mapToInt(day -> (day.parameters().mostKeysTouched() - pointsOfDailyRollups(day.parameters())) * Rise.factorOf(day.rises(), day.rises().size()))
                 .reduce(ALWAYS_CHARGED_KEYS, Math::max);
+    }
+
+    /** Their keys cannot be read while their day is open. */
+    private static int pointsOfDailyRollups(Parameters day) {
+        return IntStream.range(0, day.keys().size())
+                .filter(key -> day.keys().get(key).rule().publishing() == Publishing.DAILY)
+                .map(key -> day.capsOf(key).points())
+                .sum();
     }
 
     void admitRead(Token token) {

@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
@@ -66,6 +67,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
+
+        FrozenCatalogues catalogues();
 
         /** The log and the last snapshot hold listeners whose day is over. */
         void listenersDropped(int shard);
@@ -587,6 +590,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         @Override
         public void findOlderIds(EventColumns events, int[] countedMinutes) {
             LedgerMachine.this.findOlderIds(events, countedMinutes);
+        }
+
+        @Override
+        public FrozenCatalogues catalogues() {
+            return surroundings.catalogues();
         }
 
         @Override
