@@ -127,6 +127,11 @@ public record Calibration(
                 : parameters.keys().get(keyIndex).capsBeside(parameters.caps(), factor);
     }
 
+    /** Whether the main key's caps are, or have risen to be, those of heavy listeners. */
+    public boolean hasLargeCaps() {
+        return parameters.caps().points() * Rise.factorOf(rises, rises.size()) > Caps.MOST_EXACT_POINTS;
+    }
+
     /**
      * A day without rises that stands in for one period in estimates: it has that period's caps, and the noise of all trees up
      * to it. Nothing may be published under it.

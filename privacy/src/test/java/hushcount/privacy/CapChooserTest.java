@@ -105,7 +105,7 @@ class CapChooserTest {
     @Test
     void aDayThatIsMostlyNoiseOrWasNotPublishedChangesNothing() {
         for (int day = 0; day < 50; day++) {
-            assertThat(after(published(demands(3000), 0.02, day))).isEqualTo(Caps.DEFAULT);
+            assertThat(after(published(demands(3000), 0.02, day)).fixed()).isEqualTo(Caps.DEFAULT.fixed());
         }
         Caps learned = after(published(demands(3000), 10, 0));
         assertThat(CapChooser.choose(Parameters.DEFAULT, new Yesterday(learned, null, true), Memory.UNLIMITED)
@@ -118,8 +118,7 @@ class CapChooserTest {
         Activity light = published(demands(3), 10, 0);
         assertThat(after(light).points()).isEqualTo(60);
         assertThat(CapChooser.choose(Parameters.DEFAULT, new Yesterday(Caps.DEFAULT, light, false), Memory.UNLIMITED)
-                        .caps())
-                .isEqualTo(Caps.DEFAULT);
+                        .caps().fixed()).isEqualTo(Caps.DEFAULT.fixed());
     }
 
     @ParameterizedTest

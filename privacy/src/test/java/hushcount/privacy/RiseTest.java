@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import java.util.Map;
 import org.junit.jupiter.params.provider.ValueSource;
 
 import static hushcount.privacy.Tree.MINUTES;
@@ -116,7 +117,7 @@ class RiseTest {
     @Test
     void aRollupWithItsOwnPointsOrItsOwnTreeKeepsItsPointsAndItsNoise() {
         assertKeeps(10, new KeySpec(List.of("track"), 0.2, new RollupCaps(10, null, null)));
-        assertKeeps(240, new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, HOURLY));
+        assertKeeps(240, new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, new RollupRule(List.of(), Map.of(), Publishing.HOURLY)));
     }
 
     private static void assertKeeps(int points, KeySpec own) {

@@ -96,7 +96,7 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
      * images will grow into. Light listeners' state is small at any hour.
      */
     private double tailShare() {
-        if (!calibration.parameters().hasLargeCaps(0)) {
+        if (!calibration.hasLargeCaps()) {
             return TAIL_SHARE_UNDER_SMALL_CAPS;
         }
         double minutes = slots.stream().mapToInt(SlotFiles::minute).max().orElseThrow() + 1;

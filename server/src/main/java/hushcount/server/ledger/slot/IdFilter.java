@@ -1,6 +1,6 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Parameters;
+import hushcount.privacy.Calibration;
 
 /**
  * A Bloom filter of a slot's ids, which spares reads of the files that hold them. An id sets one bit in each of the
@@ -47,8 +47,8 @@ final class IdFilter {
         this.room = room;
     }
 
-    static IdFilter sizedFor(Parameters day, long ids) {
-        int bits = day.hasLargeCaps(0) ? BITS_UNDER_LARGE_CAPS : AMPLE_BITS;
+    static IdFilter sizedFor(Calibration day, long ids) {
+        int bits = day.hasLargeCaps() ? BITS_UNDER_LARGE_CAPS : AMPLE_BITS;
         return new IdFilter(
                 ids, Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), 1, ids + ids / GRACE_DIVISOR);
     }

@@ -38,7 +38,7 @@ public final class Slot implements AutoCloseable {
     /** A slot whose filter has room for so many ids. With more, it grows, and is slower. */
     public static Slot empty(Calibration calibration, HashRange range, long expectedIds) {
         Precision[] precisions = Precision.of(calibration.parameters());
-        IdFilter filter = IdFilter.sizedFor(calibration.parameters(), expectedIds);
+        IdFilter filter = IdFilter.sizedFor(calibration, expectedIds);
         return new Slot(calibration, precisions, range, Region.empty(precisions.length, filter, 0));
     }
 
@@ -191,7 +191,7 @@ public final class Slot implements AutoCloseable {
                 .repack(
                         keepsFilter
                                 ? region().filter.copy()
-                                : IdFilter.sizedFor(calibration.parameters(), newIdCapacity));
+                                : IdFilter.sizedFor(calibration, newIdCapacity));
         if (hasWrongSamples) {
             packed.close();
             throw new AuditException(
