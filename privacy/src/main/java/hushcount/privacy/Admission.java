@@ -1,7 +1,7 @@
 package hushcount.privacy;
-import java.util.List;
 
 import hushcount.privacy.CapRule.Fit;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -130,7 +130,9 @@ public final class Admission {
             tallyCounted(0, fingerprint, listenerHash, sink);
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
-            if ((countedKeys >>> rollup & 1) != 0) { tallyCounted(rollup, fingerprint, listenerHash, sink); } else if (followsMainKey(rollup)) {
+            if ((countedKeys >>> rollup & 1) != 0) {
+                tallyCounted(rollup, fingerprint, listenerHash, sink);
+            } else if (followsMainKey(rollup)) {
                 tally(rollup, tierOfCapped(rollup, fingerprint), sink);
             }
         }

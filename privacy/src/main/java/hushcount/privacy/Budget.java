@@ -39,7 +39,8 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         SamplerError samplerError(double multiplier) {
             double scale = multiplier * sensitivity;
             SamplerError first = SamplerError.ofKeys(keysTouched * largestRise, scale, releases);
-            SamplerError last = SamplerError.ofKeys(keysTouched * largestRise, scale * Math.sqrt(largestRise), releases);
+            SamplerError last =
+                    SamplerError.ofKeys(keysTouched * largestRise, scale * Math.sqrt(largestRise), releases);
             return first.sum() >= last.sum() ? first : last;
         }
     }
@@ -97,9 +98,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
     }
 
     private static SamplerError samplerError(List<Part> parts, double multiplier) {
-        return parts.stream()
-                .map(part -> part.samplerError(multiplier))
-                .reduce(SamplerError.NONE, SamplerError::plus);
+        return parts.stream().map(part -> part.samplerError(multiplier)).reduce(SamplerError.NONE, SamplerError::plus);
     }
 
     private static List<Part> parts(Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
@@ -110,7 +109,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
             Caps own = key.capsBeside(caps, 1);
-int points = own.points();
+            int points = own.points();
             int releases =
                     key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;
             parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases, own.largestRise()));

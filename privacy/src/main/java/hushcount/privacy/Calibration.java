@@ -25,7 +25,7 @@ public record Calibration(
         List<Double> scales,
         List<Long> floors,
         @Nullable PreferredKeys preferredKeys,
- List<Rise> rises) {
+        List<Rise> rises) {
     private static final double HUNTED_KEYS = 0x1p48;
 
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
@@ -77,7 +77,9 @@ public record Calibration(
 
     public static Calibration of(Parameters parameters) {
         int keys = parameters.keys().size();
-        double keysAtRisk = parameters.lookups() == Lookups.ANY ? HUNTED_KEYS : parameters.mostKeysTouched() * (double) parameters.caps().largestRise();
+        double keysAtRisk = parameters.lookups() == Lookups.ANY
+                ? HUNTED_KEYS
+                : parameters.mostKeysTouched() * (double) parameters.caps().largestRise();
         List<Double> scales = Budget.of(parameters).scales();
         boolean estimates = parameters.estimation().enabled();
         double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;
@@ -105,7 +107,8 @@ public record Calibration(
                 anchorZ,
                 scales,
                 floors,
-                PreferredKeys.suit(parameters.caps()) ? keys : null, rises);
+                PreferredKeys.suit(parameters.caps()) ? keys : null,
+                rises);
     }
 
     public Calibration withRises(List<Rise> newRises) {
@@ -115,7 +118,9 @@ public record Calibration(
     /** The rises at which a key gets a new tree: all of them, unless it has points of its own, stands alone, or measures activity or delays. */
     public List<Rise> risesOf(int keyIndex) {
         boolean follows = !rises.isEmpty()
-                && (Tallies.isTally(keyIndex) ? keyIndex < Activity.KEY_INDEX : parameters.capsOf(keyIndex).largestRise() > 1);
+                && (Tallies.isTally(keyIndex)
+                        ? keyIndex < Activity.KEY_INDEX
+                        : parameters.capsOf(keyIndex).largestRise() > 1);
         return follows ? rises : List.of();
     }
 
@@ -189,7 +194,8 @@ public record Calibration(
 
     /** The standard deviation of the difference between one key's noise at two minutes of the day, under the day's own tree. */
     public double stddevOfChange(int keyIndex, int from, int to) {
-        double variance = covariance(keyIndex, from, from) + covariance(keyIndex, to, to) - 2 * covariance(keyIndex, from, to);
+        double variance =
+                covariance(keyIndex, from, from) + covariance(keyIndex, to, to) - 2 * covariance(keyIndex, from, to);
         return scale(keyIndex) * Math.sqrt(variance);
     }
 
@@ -225,7 +231,10 @@ public record Calibration(
         }
         // Each further tree is rounded by itself.
         int rounding = Rise.periodAt(risesOf(keyIndex), minute);
-        return floors.get(keyIndex) + mostOnOneKey(keyIndex, minute) + rounding + (long) Math.ceil(deviations * stddev(keyIndex, minute));
+        return floors.get(keyIndex)
+                + mostOnOneKey(keyIndex, minute)
+                + rounding
+                + (long) Math.ceil(deviations * stddev(keyIndex, minute));
     }
 
     /** The same for one of the {@link KnownKeys}, in a minute in which they are tested. */

@@ -1,10 +1,8 @@
 package hushcount.privacy;
-import java.util.List;
-
-import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +89,8 @@ public final class CapChooser {
      * @param activity null if the day has no release at {@link Activity#MINUTE}
      * @param whole false if the cluster missed much of the day, whose listeners then seem lighter than they are
      */
-    public record Yesterday(Caps caps, List<Rise> rises, @Nullable Activity activity, boolean whole) {
+    public record Yesterday(
+            Caps caps, List<Rise> rises, @Nullable Activity activity, boolean whole) {
         public Yesterday(Caps caps, @Nullable Activity activity, boolean whole) {
             this(caps, List.of(), activity, whole);
         }
@@ -172,7 +171,8 @@ public final class CapChooser {
         double wanted =
                 Math.clamp(Math.max(leastPointsFor(activity), Math.min(points, fallen)), LEAST_POINTS, MOST_POINTS);
         Parameters day = pacedIfTooSmall(
-                within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity), activity);
+                within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity),
+                activity);
         return wasUnmeasured && !whole && !day.caps().paced() ? mayRise(day) : day;
     }
 
@@ -195,8 +195,10 @@ public final class CapChooser {
         Caps caps = day.caps();
         int points = Math.ceilDiv(caps.points(), Rise.POINTS_DIVISOR) * Rise.POINTS_DIVISOR;
         return Rise.FACTORS.reversed().stream()
-                .filter(factor -> points * factor <= MOST_POINTS && day.versions().capsCanRise())
-                .map(factor -> new Caps(points, caps.perKey(), 0, caps.repeats(), given.with(new Fitting(false, factor))))
+                .filter(factor ->
+                        points * factor <= MOST_POINTS && day.versions().capsCanRise())
+                .map(factor ->
+                        new Caps(points, caps.perKey(), 0, caps.repeats(), given.with(new Fitting(false, factor))))
                 .flatMap(rising -> day.tryCaps(rising).stream())
                 .filter(rising -> Budget.of(rising).samplerError().cost(day.epsilon(), day.delta())
                         <= MOST_EPSILON_FOR_RISES * day.epsilon())
@@ -235,6 +237,7 @@ public final class CapChooser {
     private Caps capsWith(double wanted) {
         int points =
                 BigDecimal.valueOf(Math.round(wanted)).round(new MathContext(2)).intValue();
-        return new Caps(points, given.perKeyFor(points), 0, settings.caps().repeats(), given.with(new Fitting(false, 1)));
+        return new Caps(
+                points, given.perKeyFor(points), 0, settings.caps().repeats(), given.with(new Fitting(false, 1)));
     }
 }

@@ -1,7 +1,7 @@
 package hushcount.privacy;
-import org.jspecify.annotations.Nullable;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a listener's next event fits the caps of the main key or of one rollup. Immutable, and it allocates nothing.
@@ -50,6 +50,7 @@ public final class CapRule {
     private final double ofDemand;
     /** That of the last period, which is the largest. */
     private final int perKey;
+
     private final int perHour;
     private final boolean spaced;
     private final boolean exact;
@@ -62,7 +63,12 @@ public final class CapRule {
     private final Period lastPeriod;
 
     /** The caps from one {@link Rise} to the next. */
-    private record Period(int firstMinute, int factor, int perKey, boolean paced, @Nullable Period before) {
+    private record Period(
+            int firstMinute,
+            int factor,
+            int perKey,
+            boolean paced,
+            @Nullable Period before) {
         long discounted(long cost) {
             return factor == 1 ? cost : Math.ceilDiv(cost, factor);
         }
@@ -157,7 +163,8 @@ public final class CapRule {
     double chance(long listener, int minute) {
         Period period = periodAt(minute);
         return period.paced
-                ? Pacing.chance(pacing(listener), ofDemand, spent(listener) * period.factor, budget * period.factor, minute)
+                ? Pacing.chance(
+                        pacing(listener), ofDemand, spent(listener) * period.factor, budget * period.factor, minute)
                 : 1;
     }
 
@@ -205,7 +212,9 @@ public final class CapRule {
             return listener + KeySpec.UNITS;
         }
         // Pacing is strictest with an event of the day's first minute.
-        return chance(listener, 0) < 1 ? 0 : asked(listener, KeySpec.UNITS, minute) + periodAt(minute).discounted(KeySpec.UNITS);
+        return chance(listener, 0) < 1
+                ? 0
+                : asked(listener, KeySpec.UNITS, minute) + periodAt(minute).discounted(KeySpec.UNITS);
     }
 
     /** A key's state after an event that fits. Never 0. */

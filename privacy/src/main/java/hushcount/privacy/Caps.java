@@ -120,12 +120,15 @@ public record Caps(
 
     /** Whether listeners who head far past the points are thinned by {@link Pacing}. */
     public boolean paced() {
-        return selfSetting != null && (selfSetting.fitting() == null || selfSetting.fitting().paced());
+        return selfSetting != null
+                && (selfSetting.fitting() == null || selfSetting.fitting().paced());
     }
 
     /** The largest factor by which the points may {@link Rise} within their day. */
     public int largestRise() {
-        return selfSetting == null || selfSetting.fitting() == null ? 1 : selfSetting.fitting().largestRise();
+        return selfSetting == null || selfSetting.fitting() == null
+                ? 1
+                : selfSetting.fitting().largestRise();
     }
 
     Caps withoutRises() {

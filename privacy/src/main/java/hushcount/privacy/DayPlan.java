@@ -1,8 +1,8 @@
 package hushcount.privacy;
-import java.util.List;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,8 @@ package hushcount.privacy;
 public record Fitting(boolean paced, int largestRise) {
     public Fitting {
         Require.that(
-                largestRise == 1 || Rise.FACTORS.contains(largestRise), "caps cannot rise by a factor of " + largestRise);
- Require.that(!paced || largestRise == 1, "caps that may rise are not paced");
+                largestRise == 1 || Rise.FACTORS.contains(largestRise),
+                "caps cannot rise by a factor of " + largestRise);
+        Require.that(!paced || largestRise == 1, "caps that may rise are not paced");
     }
 }

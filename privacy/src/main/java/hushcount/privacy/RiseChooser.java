@@ -75,7 +75,8 @@ public final class RiseChooser {
         List<Rise> rises = day.rises();
         return release + MINUTES_AFTER_RELEASE < Tree.MINUTES
                 && Rise.periodAt(rises, release) == rises.size()
-                && LEAST_STEP * Rise.factorAt(rises, release) <= day.parameters().caps().largestRise();
+                && LEAST_STEP * Rise.factorAt(rises, release)
+                        <= day.parameters().caps().largestRise();
     }
 
     /** Whether the listeners stand out from the noise. It reads only the first key, at the release. */
@@ -89,7 +90,11 @@ public final class RiseChooser {
 
     /** While a day has had fewer listeners than this, its caps rise only by noise of eight standard deviations. */
     public static double fewestListeners(Calibration day) {
-        return IntStream.range(0, Tree.MINUTES).mapToDouble(release -> convincingListeners(day, release)).min().orElseThrow() / 2;
+        return IntStream.range(0, Tree.MINUTES)
+                        .mapToDouble(release -> convincingListeners(day, release))
+                        .min()
+                        .orElseThrow()
+                / 2;
     }
 
     /** The rise that a release calls for, if any. */
@@ -111,7 +116,10 @@ public final class RiseChooser {
         // The later half of the time shows whether it was only a burst.
         int half = Math.ceilDiv(minutes, 2);
         double pace = Math.min((soFar - oneSitting) / minutes, meanDemandSince(release - half, now) / half);
-        double wanted = POINTS_PER_MEAN_DEMAND * pace * minutesLeft / day.parameters().caps().points();
+        double wanted = POINTS_PER_MEAN_DEMAND
+                * pace
+                * minutesLeft
+                / day.parameters().caps().points();
         int least = LEAST_STEP * Rise.factorAt(day.rises(), release);
         if (wanted < least) {
             return Optional.empty();
@@ -149,7 +157,9 @@ public final class RiseChooser {
 
     private Activity activityAt(int minute) {
         return new Activity(
-                IntStream.range(0, Activity.LEVELS).mapToObj(level -> value(level, minute)).toList(),
+                IntStream.range(0, Activity.LEVELS)
+                        .mapToObj(level -> value(level, minute))
+                        .toList(),
                 minute < 0 ? 0 : day.stddev(Activity.KEY_INDEX, minute));
     }
 

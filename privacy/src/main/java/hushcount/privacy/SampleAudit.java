@@ -1,6 +1,6 @@
 package hushcount.privacy;
-import java.util.List;
 
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +38,8 @@ public final class SampleAudit {
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
-        tallyRulesByPeriod = TallyRule.byPeriod(calibration, parameters.estimation().enabled() ? rules.length : 0);
+        tallyRulesByPeriod =
+                TallyRule.byPeriod(calibration, parameters.estimation().enabled() ? rules.length : 0);
         tallyRules = tallyRulesByPeriod[0];
         rises = calibration.rises();
         leastCharge = KeySpec.UNITS / parameters.caps().largestRise();
@@ -87,7 +88,8 @@ public final class SampleAudit {
     }
 
     /** Whether the event that led to this cap state may add 1 to this tier. */
-    public boolean mayTally(int keyIndex, int tier, boolean counted, int minute, long capState, long id, long listenerHash) {
+    public boolean mayTally(
+            int keyIndex, int tier, boolean counted, int minute, long capState, long id, long listenerHash) {
         TallyRule rule = tallyRulesByPeriod[Rise.periodAt(rises, minute)][keyIndex];
         int talliedBefore = CapRule.tallied(capState) - (rule.usesUpCapacity(tier) ? 1 : 0);
         if (talliedBefore < 0) {

@@ -51,6 +51,9 @@ public record SelfSetting(
     int perKeyFor(int points) {
         return perKey != null
                 ? perKey
-                : Math.clamp(Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)), LEAST_PER_KEY, Caps.MAX_PER_KEY_SPACED);
+                : Math.clamp(
+                        Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)),
+                        LEAST_PER_KEY,
+                        Caps.MAX_PER_KEY_SPACED);
     }
 }

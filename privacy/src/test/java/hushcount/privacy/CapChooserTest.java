@@ -52,14 +52,18 @@ class CapChooserTest {
     @Test
     void capsMayRiseUntilAWholeDayHasBeenMeasured() {
         Caps first = CapChooser.firstDay(Parameters.DEFAULT).caps();
-        assertThat(first).extracting(Caps::points, Caps::perKey, Caps::paced, Caps::largestRise).containsExactly(240, 6, false, 250);
+        assertThat(first)
+                .extracting(Caps::points, Caps::perKey, Caps::paced, Caps::largestRise)
+                .containsExactly(240, 6, false, 250);
         Activity heavy = published(demands(3000), 10, 0);
         assertThat(after(new Yesterday(first, null, true))).isEqualTo(first);
         assertThat(after(new Yesterday(first, heavy, false)).largestRise()).isGreaterThan(1);
         assertThat(after(new Yesterday(first, List.of(new Rise(8, 100)), heavy, true)))
-                .extracting(Caps::points, Caps::largestRise).containsExactly(14_000, 1);
+                .extracting(Caps::points, Caps::largestRise)
+                .containsExactly(14_000, 1);
         assertThat(after(new Yesterday(first, List.of(new Rise(900, 40)), heavy, true)))
-                .extracting(Caps::points, Caps::largestRise).containsExactly(9600, 5);
+                .extracting(Caps::points, Caps::largestRise)
+                .containsExactly(9600, 5);
     }
 
     @Test
@@ -67,11 +71,13 @@ class CapChooserTest {
         Yesterday heavy = new Yesterday(Caps.DEFAULT, published(demands(3000), 10, 0), true);
         assertThat(after(heavy).paced()).isFalse();
         Memory little = new Memory(200_000 * 500L, (_, events) -> events);
-        assertThat(CapChooser.choose(Parameters.DEFAULT, heavy, little).caps().paced()).isTrue();
+        assertThat(CapChooser.choose(Parameters.DEFAULT, heavy, little).caps().paced())
+                .isTrue();
     }
 
     private static Caps after(Yesterday yesterday) {
-        return CapChooser.choose(Parameters.DEFAULT, yesterday, Memory.UNLIMITED).caps();
+        return CapChooser.choose(Parameters.DEFAULT, yesterday, Memory.UNLIMITED)
+                .caps();
     }
 
     @ParameterizedTest
@@ -118,7 +124,9 @@ class CapChooserTest {
         Activity light = published(demands(3), 10, 0);
         assertThat(after(light).points()).isEqualTo(60);
         assertThat(CapChooser.choose(Parameters.DEFAULT, new Yesterday(Caps.DEFAULT, light, false), Memory.UNLIMITED)
-                        .caps().fixed()).isEqualTo(Caps.DEFAULT.fixed());
+                        .caps()
+                        .fixed())
+                .isEqualTo(Caps.DEFAULT.fixed());
     }
 
     @ParameterizedTest

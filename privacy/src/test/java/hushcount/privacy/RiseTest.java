@@ -1,6 +1,4 @@
 package hushcount.privacy;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,11 +8,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.privacy.CapRule.Fit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RiseTest {
     private static final List<Rise> RISES = List.of(new Rise(5, 4), new Rise(40, 20));
@@ -52,7 +52,8 @@ class RiseTest {
             admission.setPlays(0, histories[key], minute, 0);
             if (additions.offer(admission, minute, random.nextLong(), 0) != 0) {
                 account = audit.charge(account, audit.keyState(histories[key], minute, 0), minute);
-                assertThat(CapAudit.isCoveredBy(account, admission.capStates[0])).isTrue();
+                assertThat(CapAudit.isCoveredBy(account, admission.capStates[0]))
+                        .isTrue();
                 histories[key].add(minute);
                 counts[key][Rise.periodAt(RISES, minute)][minute]++;
             }
@@ -117,7 +118,13 @@ class RiseTest {
     @Test
     void aRollupWithItsOwnPointsOrItsOwnTreeKeepsItsPointsAndItsNoise() {
         assertKeeps(10, new KeySpec(List.of("track"), 0.2, new RollupCaps(10, null, null)));
-        assertKeeps(240, new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, new RollupRule(List.of(), Map.of(), Publishing.HOURLY)));
+        assertKeeps(
+                240,
+                new KeySpec(
+                        List.of("track"),
+                        0.2,
+                        RollupCaps.NONE,
+                        new RollupRule(List.of(), Map.of(), Publishing.HOURLY)));
     }
 
     private static void assertKeeps(int points, KeySpec own) {
@@ -141,7 +148,9 @@ class RiseTest {
         double[] ways = {1, minute * 13, minute * (minute - 1) / 2.0 * 78};
         for (int rises = 0; rises < ways.length; rises++) {
             Calibration day = FIRST_DAY.withRises(RISES.subList(0, rises));
-            long margin = day.threshold(0, minute) - day.floor(0) - day.capsAt(0, minute).perKey();
+            long margin = day.threshold(0, minute)
+                    - day.floor(0)
+                    - day.capsAt(0, minute).perKey();
             tails += ways[rises] * Normal.tail((double) margin / day.stddev(0, minute));
         }
         assertThat(tails / Normal.tail(FIRST_DAY.anchorZ())).isBetween(0.6, 7.0 / 8);
@@ -155,7 +164,8 @@ class RiseTest {
         for (int factor : Rise.FACTORS) {
             for (int points : new int[] {48, 240, 64_000 / factor / 24 * 24}) {
                 SelfSetting mayRise = SelfSetting.WITHOUT_HINTS.with(new Fitting(false, factor));
-                SamplerError error = Budget.of(settings.withCaps(new Caps(points, 4, 0, Repeats.SPACED, mayRise))).samplerError();
+                SamplerError error = Budget.of(settings.withCaps(new Caps(points, 4, 0, Repeats.SPACED, mayRise)))
+                        .samplerError();
                 assertThat(error.sum()).isLessThanOrEqualTo(allowed.sum());
                 assertThat(error.sumOfSquares()).isLessThanOrEqualTo(allowed.sumOfSquares());
             }
@@ -166,7 +176,8 @@ class RiseTest {
     void capsCannotRiseFurtherThanTheSamplersReserveAllows() {
         Parameters mayRise = FIRST_DAY.parameters();
         assertThat(Budget.of(mayRise).samplerError().sumOfSquares())
-                .isGreaterThan(SamplerError.ofKeys(240 * 250, FIRST_DAY.scale(0) * Math.sqrt(250), MINUTES).sumOfSquares());
+                .isGreaterThan(SamplerError.ofKeys(240 * 250, FIRST_DAY.scale(0) * Math.sqrt(250), MINUTES)
+                        .sumOfSquares());
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Calibration.of(Parameters.DEFAULT).withRises(RISES));
     }

@@ -1,8 +1,8 @@
 package hushcount.bench.accuracy;
-import java.util.List;
 
 import hushcount.bench.Figures;
 import hushcount.generator.Shape;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,7 +23,8 @@ public final class AccuracyBenchmark implements Runnable {
     private double regionEvents = 1e9;
 
     @Option(names = "--parts", split = ",", description = "sqlp, and the generator's days.")
-    private List<String> parts = List.of("sqlp", "playlists", "albums", "fans", "full-rate", "tidewell", "tidewell-fans");
+    private List<String> parts =
+            List.of("sqlp", "playlists", "albums", "fans", "full-rate", "tidewell", "tidewell-fans");
 
     @Override
     public void run() {
@@ -33,16 +34,20 @@ public final class AccuracyBenchmark implements Runnable {
             switch (part) {
                 case "sqlp" -> SqlpComparison.run(listeners, seed, figures);
                 case "playlists" -> ordinary(Shape.PLAYLISTS).addTo(figures);
-                case "albums" -> figures.put("albums_day", ordinary(Shape.ALBUMS).addTo(new Figures()));
+                case "albums" ->
+                    figures.put("albums_day", ordinary(Shape.ALBUMS).addTo(new Figures()));
                 case "fans" -> figures.put("fans_day", ordinary(Shape.FANS).addTo(new Figures()));
                 case "full-rate" -> {
                     HeavyDay fullRate = heavy(Shape.FULL_RATE);
                     figures.put("full_rate_useful_share", fullRate.second().usefulShare())
-                            .put("full_rate_first_day_useful_share", fullRate.first().usefulShare())
+                            .put(
+                                    "full_rate_first_day_useful_share",
+                                    fullRate.first().usefulShare())
                             .put("full_rate", fullRate.figures());
                 }
                 case "tidewell" -> figures.put("tidewell", heavy(Shape.TIDEWELL).figures());
-                case "tidewell-fans" -> figures.put("tidewell_fans", heavy(Shape.TIDEWELL_FANS).figures());
+                case "tidewell-fans" ->
+                    figures.put("tidewell_fans", heavy(Shape.TIDEWELL_FANS).figures());
                 default -> throw new IllegalArgumentException("--parts has no " + part);
             }
         }

@@ -1,5 +1,4 @@
 package hushcount.bench.accuracy;
-import hushcount.privacy.CapChooser;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -15,6 +14,7 @@ import hushcount.cli.plan.UsefulShare;
 import hushcount.generator.Hit;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;

@@ -1,5 +1,4 @@
 package hushcount.bench.accuracy;
-import hushcount.privacy.Calibration;
 
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Forecast;
@@ -10,6 +9,7 @@ import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.Trial;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
@@ -52,9 +52,7 @@ public final class EstimatesBenchmark implements Runnable {
     private Figures measure(Shape shape) {
         Population population = new GeneratedPopulation(new Model(shape, seed));
         Map<String, Trial> trials = new LinkedHashMap<>();
-        settings(shape)
-                .forEach((name, calibration) ->
-                        trials.put(name, new Trial(calibration, population, seed)));
+        settings(shape).forEach((name, calibration) -> trials.put(name, new Trial(calibration, population, seed)));
         Simulation simulation = new Simulation(population, 1, List.copyOf(trials.values()));
         Figures figures = new Figures().put("listeners", shape.listeners());
         trials.forEach((name, trial) -> figures.put(

@@ -32,7 +32,8 @@ final class Attack {
         List<Reading> with = game.play(0, 1, _ -> true, keys);
         List<Reading> without = game.play(0, 1, _ -> false, keys);
         // The delays keep one tree all day.
-        Covariance ofDelays = calibration.rises().isEmpty() ? covariance : new Covariance(calibration.withRises(List.of()));
+        Covariance ofDelays =
+                calibration.rises().isEmpty() ? covariance : new Covariance(calibration.withRises(List.of()));
         double[] squaredShifts = new double[keys.size()];
         for (int key = 0; key < keys.size(); key++) {
             double[] moved = difference(with.get(key), without.get(key));

@@ -1,13 +1,13 @@
 package hushcount.bench.audit;
-import hushcount.server.shuffle.outbox.TagRow;
-import hushcount.server.shuffle.outbox.Chunk;
-import hushcount.server.shuffle.outbox.Slice;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Parameters;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.shuffle.outbox.TagRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,7 +51,8 @@ enum Bug {
                 right.anchorZ(),
                 scales,
                 right.floors(),
-                right.preferredKeys(), right.rises());
+                right.preferredKeys(),
+                right.rises());
     }
 
     /** The main key's tallies, over everyone and by group, have the scales that follow the keys' own. */
@@ -91,7 +92,9 @@ enum Bug {
         if (this != RISE_WITHOUT_NOISE || !TagRow.isIn(rows)) {
             return rows;
         }
-        byte[] seal = TagRow.seal(chunk.header().from(), 1, chunk.header().next().sealedMinute(), 0, TagRow.tagOf(rows), 1).body();
+        byte[] seal = TagRow.seal(
+                        chunk.header().from(), 1, chunk.header().next().sealedMinute(), 0, TagRow.tagOf(rows), 1)
+                .body();
         return new Slice(0, seal, 0, seal.length);
     }
 

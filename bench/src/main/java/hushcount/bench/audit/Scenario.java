@@ -1,16 +1,16 @@
 package hushcount.bench.audit;
-import hushcount.privacy.Rise;
-import hushcount.privacy.Fitting;
-import hushcount.privacy.SelfSetting;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
+import hushcount.privacy.Fitting;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.Rise;
+import hushcount.privacy.SelfSetting;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;

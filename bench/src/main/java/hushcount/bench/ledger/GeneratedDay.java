@@ -1,18 +1,18 @@
 package hushcount.bench.ledger;
 
-import java.nio.file.Path;
-import java.io.IOException;
-import hushcount.privacy.WatchList;
-import hushcount.generator.Release;
 import hushcount.generator.Discography;
-import hushcount.server.catalogue.CatalogueWriter;
-import hushcount.server.catalogue.CheckedFile;
 import hushcount.generator.EventType;
 import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
+import hushcount.generator.Release;
 import hushcount.generator.Shape;
 import hushcount.privacy.Tree;
+import hushcount.privacy.WatchList;
+import hushcount.server.catalogue.CatalogueWriter;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.wire.EventBatch;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -109,7 +109,11 @@ final class GeneratedDay {
             }
             for (Release release : discography.releases(0)) {
                 for (int place = 0; place < release.tracks(); place++) {
-                    describe(discography, release.firstTrack() + place, WatchList.timeOf((long) day * Tree.MINUTES + release.minute()), out);
+                    describe(
+                            discography,
+                            release.firstTrack() + place,
+                            WatchList.timeOf((long) day * Tree.MINUTES + release.minute()),
+                            out);
                 }
             }
             out.finish();
@@ -117,10 +121,17 @@ final class GeneratedDay {
         return CheckedFile.open(file, () -> {});
     }
 
-    private static void describe(Discography discography, int track, String released, CatalogueWriter out) throws IOException {
+    private static void describe(Discography discography, int track, String released, CatalogueWriter out)
+            throws IOException {
         for (int artist : new int[] {discography.artistOf(track), discography.guestOf(track)}) {
             if (artist != Discography.NO_GUEST) {
-                out.add(List.of(trackId(track), "Track " + track, "Artist " + artist, "Album " + discography.albumOf(track), "Label " + discography.labelOf(track), released));
+                out.add(List.of(
+                        trackId(track),
+                        "Track " + track,
+                        "Artist " + artist,
+                        "Album " + discography.albumOf(track),
+                        "Label " + discography.labelOf(track),
+                        released));
             }
         }
     }

@@ -1,8 +1,5 @@
 package hushcount.bench.ledger;
 
-import java.util.Optional;
-import hushcount.server.settings.SettingsToml;
-import hushcount.server.catalogue.CheckedFile;
 import hushcount.bench.Figures;
 import hushcount.formats.Minutes;
 import hushcount.generator.Shape;
@@ -14,11 +11,13 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.SelfSetting;
 import hushcount.privacy.Tree;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Traffic;
 import hushcount.server.ledger.protocol.Request;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
@@ -32,6 +31,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ import picocli.CommandLine.Option;
         description = "A day's processor time, memory and disk over a ledger shard's three copies.")
 public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Reply {
     static final int DAY = 20_517;
- private static final String CATALOGUE = "catalogue";
+    private static final String CATALOGUE = "catalogue";
 
     /** After so much log, a replica takes a snapshot. */
     private static final long LOGGED_BYTES_A_SNAPSHOT = 32 << 20;
@@ -64,8 +64,8 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
         /** Under caps that refuse little, with exact charges. */
         TIDEWELL_EXACT(Shape.TIDEWELL, new Caps(16_000, 100, 0, Repeats.EXACT, SelfSetting.WITHOUT_HINTS)),
         /** The one kind that has a catalogue. */
- TIDEWELL_FANS(Shape.TIDEWELL_FANS, TIDEWELL.caps),
- ORDINARY(Shape.REALISTIC, Caps.DEFAULT),
+        TIDEWELL_FANS(Shape.TIDEWELL_FANS, TIDEWELL.caps),
+        ORDINARY(Shape.REALISTIC, Caps.DEFAULT),
         /** Every listener has one event. */
         SINGLE(Shape.REALISTIC, Caps.DEFAULT);
 
@@ -86,10 +86,12 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
             description = "Add rollups by track, by track and type, and by track, region and type.")
     private boolean rollups;
 
-    @Option(names = "--rollups-of", description = "For tidewell_fans: take the rollups and the watch list of this settings file.")
- private @Nullable Path settingsFile;
+    @Option(
+            names = "--rollups-of",
+            description = "For tidewell_fans: take the rollups and the watch list of this settings file.")
+    private @Nullable Path settingsFile;
 
- @Option(names = "--events", description = "Events in the day, roughly.")
+    @Option(names = "--events", description = "Events in the day, roughly.")
     private long events = 50_000_000;
 
     @Option(names = "--entry", description = "The most events in an entry.")
@@ -115,12 +117,21 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
         Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
         Origin origin = new Origin(Minutes.firstOf(DAY), 0, List.of(new Origin.Shard(1, HashRange.ALL)));
         Path folder = keep != null ? Files.createDirectory(keep) : Files.createTempDirectory("hushcount-bench-");
-        try (CheckedFile catalogue = settingsFile == null ? null : GeneratedDay.writeCatalogue(kind.shape, DAY, folder.resolve(CATALOGUE));
- var copies = new ThreeCopies(genesis, origin, folder, !leaderOnly, _ -> Optional.ofNullable(catalogue))) {
+        try (CheckedFile catalogue = settingsFile == null
+                        ? null
+                        : GeneratedDay.writeCatalogue(kind.shape, DAY, folder.resolve(CATALOGUE));
+                var copies =
+                        new ThreeCopies(genesis, origin, folder, !leaderOnly, _ -> Optional.ofNullable(catalogue))) {
             var losses = new Losses(calibration, sample);
             play(day, calibration, copies, losses, folder.resolve("leader"));
             // The comparison knows only plain rollups.
- figures(day, copies).put("lost_share_by_key", catalogue == null ? losses.shares() : losses.shares().subList(0, 1)).print();
+            figures(day, copies)
+                    .put(
+                            "lost_share_by_key",
+                            catalogue == null
+                                    ? losses.shares()
+                                    : losses.shares().subList(0, 1))
+                    .print();
         } finally {
             if (keep == null) {
                 Directories.deleteTree(folder);
@@ -132,14 +143,21 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
     private Parameters parameters() throws IOException {
         Settings settings = settingsFile == null ? null : SettingsToml.parse(Files.readString(settingsFile));
         List<KeySpec> chosen = settings != null ? settings.privacy().rollups() : rollups ? ROLLUPS : List.of();
-        Parameters parameters = Parameters.of(2, 1e-9, Lookups.ANY, kind.caps, List.of("track", "region"), chosen).withEstimation(Parameters.DEFAULT.estimation());
+        Parameters parameters = Parameters.of(2, 1e-9, Lookups.ANY, kind.caps, List.of("track", "region"), chosen)
+                .withEstimation(Parameters.DEFAULT.estimation());
         return settings == null ? parameters : settings.watch().addTo(parameters, "track");
     }
 
     private void play(GeneratedDay day, Calibration calibration, ThreeCopies copies, Losses losses, Path leaderFolder)
             throws IOException {
-        List<DayRules> news =
-                List.of(new DayRules(DAY, calibration, Duration.ofHours(1).toMillis(), 0, 0, false, settingsFile == null ? null : CATALOGUE));
+        List<DayRules> news = List.of(new DayRules(
+                DAY,
+                calibration,
+                Duration.ofHours(1).toMillis(),
+                0,
+                0,
+                false,
+                settingsFile == null ? null : CATALOGUE));
         List<String> fields = calibration.parameters().fields();
         SplittableRandom ids = new SplittableRandom(2);
         long loggedAtSnapshot = 0;

@@ -1,9 +1,9 @@
 package hushcount.bench.ledger;
 
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.bench.Figures;
 import hushcount.bench.InlineHost;
 import hushcount.env.Environment;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.files.Capture;
@@ -41,7 +41,7 @@ final class ThreeCopies implements AutoCloseable {
     long loggedBytes;
 
     private final Genesis genesis;
- private final LocalFiles shared;
+    private final LocalFiles shared;
     private final Deque<byte[]> proposed = new ArrayDeque<>();
     private final List<Copy> copies = new ArrayList<>();
 
@@ -62,8 +62,9 @@ final class ThreeCopies implements AutoCloseable {
         void run() throws IOException;
     }
 
-    ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers, LocalFiles shared) throws IOException {
- this.shared = shared;
+    ThreeCopies(Genesis genesis, Origin origin, Path folder, boolean withFollowers, LocalFiles shared)
+            throws IOException {
+        this.shared = shared;
         this.genesis = genesis;
         leader = new Copy(origin, folder.resolve("leader"), InlineHost.ROOM_FOR_ALL_SLOTS);
         cold = new Copy(origin, folder.resolve("cold"), 0);

@@ -1,10 +1,10 @@
 package hushcount.cli.plan;
-import hushcount.privacy.Calibration;
-import hushcount.privacy.CapChooser;
 
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.generator.Model;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package hushcount.cli.plan;
-import hushcount.formats.Minutes;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;

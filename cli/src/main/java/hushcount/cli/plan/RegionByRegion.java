@@ -1,8 +1,8 @@
 package hushcount.cli.plan;
-import hushcount.privacy.Calibration;
 
 import hushcount.formats.Minutes;
 import hushcount.generator.Model;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,4 @@
 package hushcount.cli.plan;
-import hushcount.privacy.Rise;
-import hushcount.privacy.RiseChooser;
-import hushcount.privacy.Delays;
-import java.util.Optional;
 
 import static hushcount.privacy.Tree.MINUTES;
 
@@ -13,14 +9,18 @@ import hushcount.privacy.CapChooser;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Rise;
+import hushcount.privacy.RiseChooser;
 import hushcount.privacy.TallyRule;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
@@ -37,7 +37,8 @@ public final class Trial implements Bounding {
     private final AtomicLongArray tallies;
 
     /** By position among {@link RiseChooser#keys}, which begin with the levels of activity, and then by minute. */
-    private final AtomicLongArray activity = new AtomicLongArray(RiseChooser.keys().size() * MINUTES);
+    private final AtomicLongArray activity =
+            new AtomicLongArray(RiseChooser.keys().size() * MINUTES);
 
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
@@ -208,7 +209,11 @@ public final class Trial implements Bounding {
         Parameters today = plan.calibration().parameters();
         return CapChooser.choose(
                 today,
-                new CapChooser.Yesterday(today.caps(), plan.calibration().rises(), Activity.published(plan.calibration(), published), true),
+                new CapChooser.Yesterday(
+                        today.caps(),
+                        plan.calibration().rises(),
+                        Activity.published(plan.calibration(), published),
+                        true),
                 CapChooser.Memory.UNLIMITED);
     }
 

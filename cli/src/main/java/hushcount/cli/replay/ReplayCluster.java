@@ -1,6 +1,4 @@
 package hushcount.cli.replay;
-import hushcount.privacy.RiseChooser;
-import hushcount.privacy.Calibration;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
@@ -11,7 +9,9 @@ import hushcount.cli.read.ReleaseWalk;
 import hushcount.cli.send.Destination;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.RiseChooser;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
@@ -110,7 +110,8 @@ final class ReplayCluster implements AutoCloseable {
 
     private void noteSent(long events) {
         if ((double) eventsSent < fewestEventsForRise && (double) (eventsSent + events) >= fewestEventsForRise) {
-            awaitsRises = privacyOf(Minutes.day(clock)).required("caps_may_rise").asBoolean();
+            awaitsRises =
+                    privacyOf(Minutes.day(clock)).required("caps_may_rise").asBoolean();
         }
         eventsSent += events;
     }

@@ -1,5 +1,4 @@
 package hushcount.cli.replay;
-import hushcount.privacy.CapChooser;
 
 import static hushcount.cli.replay.Replay.isPrivate;
 
@@ -18,6 +17,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import hushcount.server.settings.Settings;
 import hushcount.wire.Verdict;
@@ -208,7 +208,8 @@ public final class ReplayCommand implements Callable<Integer> {
             Progress.note("%s: that takes a count of about %s. 'hushcount plan' shows why."
                     .formatted(
                             written.isEmpty() ? "No day lists a key" : "The last release lists no key",
-                            Totals.grouped(Calibration.of(CapChooser.firstDay(privacy)).threshold(0, Minutes.PER_DAY - 1))));
+                            Totals.grouped(
+                                    Calibration.of(CapChooser.firstDay(privacy)).threshold(0, Minutes.PER_DAY - 1))));
         }
         List<Days> run = result.stretches().stream().map(DayChoice.Stretch::run).toList();
         if (!written.equals(run) || run.size() > 1) {

@@ -48,7 +48,8 @@ class RisingCapsIT {
         List<Play> plays = IntStream.range(from * EVENTS_A_MINUTE, to * EVENTS_A_MINUTE)
                 .boxed()
                 .flatMap(track -> IntStream.range(0, LISTENERS)
-                        .mapToObj(user -> new Play("e" + track, "u" + user, "t" + track, "US", at(track / EVENTS_A_MINUTE))))
+                        .mapToObj(user ->
+                                new Play("e" + track, "u" + user, "t" + track, "US", at(track / EVENTS_A_MINUTE))))
                 .toList();
         Files.writeString(work.resolve("plays"), Play.ndjson(plays));
     }
@@ -60,13 +61,20 @@ class RisingCapsIT {
                 return 0;
             }
         }
-        Population population = new Alike(LISTENERS, 1, (_, diary) -> IntStream.range(START * EVENTS_A_MINUTE, END * EVENTS_A_MINUTE)
-                .forEach(track -> diary.add(track / EVENTS_A_MINUTE, track)));
-        List<String> simulated =
-                Trial.withRises(CapChooser.firstDay(SettingsToml.parse(SETTINGS).privacy()), population, 1, 1).rises().stream()
-                        .map(rise -> at(rise.minute()) + " " + 240 * rise.factor())
-                        .toList();
-        assertThat(privacy.required("rises").valueStream().map(rise -> rise.required("from").asString() + " " + rise.required("points")))
+        Population population = new Alike(
+                LISTENERS,
+                1,
+                (_, diary) -> IntStream.range(START * EVENTS_A_MINUTE, END * EVENTS_A_MINUTE)
+                        .forEach(track -> diary.add(track / EVENTS_A_MINUTE, track)));
+        List<String> simulated = Trial.withRises(
+                        CapChooser.firstDay(SettingsToml.parse(SETTINGS).privacy()), population, 1, 1)
+                .rises()
+                .stream()
+                .map(rise -> at(rise.minute()) + " " + 240 * rise.factor())
+                .toList();
+        assertThat(privacy.required("rises")
+                        .valueStream()
+                        .map(rise -> rise.required("from").asString() + " " + rise.required("points")))
                 .hasSize(2)
                 .isEqualTo(simulated);
     }
@@ -78,11 +86,22 @@ class RisingCapsIT {
 
         JsonNode totals = Cli.in(work)
                 .with("HUSHCOUNT_JAVA_OPTS", FixedSecrets.javaOption())
-                .run("replay", "plays", "--out", "out", "--config", "settings.toml", "--test", "--every", "1d", "--json")
+                .run(
+                        "replay",
+                        "plays",
+                        "--out",
+                        "out",
+                        "--config",
+                        "settings.toml",
+                        "--test",
+                        "--every",
+                        "1d",
+                        "--json")
                 .json();
 
         assertThat(totals.required("counted").asInt()).isEqualTo(LISTENERS * EVENTS_A_MINUTE * (END - START));
-        assertRisesAsInTheBenchmark(Json.MAPPER.readTree(work.resolve("out/replay.json")).at("/days/0"));
+        assertRisesAsInTheBenchmark(
+                Json.MAPPER.readTree(work.resolve("out/replay.json")).at("/days/0"));
     }
 
     @Test
@@ -103,10 +122,12 @@ class RisingCapsIT {
             cluster.awaitSettled();
             play(cluster, START + 4, END);
 
-            assertRisesAsInTheBenchmark(cluster.api(Role.ANALYST).read("/v1/privacy").require());
+            assertRisesAsInTheBenchmark(
+                    cluster.api(Role.ANALYST).read("/v1/privacy").require());
             JsonNode last = row(cluster, END - 1, END - 1);
             double stddev = last.required("stddev").asDouble();
-            assertThat(stddev).isGreaterThan(4 * beforeAnyRise.required("stddev").asDouble());
+            assertThat(stddev)
+                    .isGreaterThan(4 * beforeAnyRise.required("stddev").asDouble());
             assertThat(last.required("count").asDouble()).isCloseTo(LISTENERS, within(6 * stddev));
             assertThat(noiseOfUnplayedKeys(cluster, END - 1) / stddev).isBetween(0.6, 1.5);
 
@@ -132,7 +153,8 @@ class RisingCapsIT {
 
     private static double noiseOfUnplayedKeys(LocalCluster cluster, int minute) {
         return Math.sqrt(IntStream.range(0, 100)
-                .mapToDouble(unplayed -> Math.pow(row(cluster, unplayed, minute).required("count").asDouble(), 2))
+                .mapToDouble(unplayed -> Math.pow(
+                        row(cluster, unplayed, minute).required("count").asDouble(), 2))
                 .average()
                 .orElseThrow());
     }

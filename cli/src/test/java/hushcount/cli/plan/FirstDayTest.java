@@ -26,12 +26,15 @@ class FirstDayTest {
     }
 
     private static List<Rise> risesOf(Shape shape) {
-        return Forecast.firstDay(new Model(shape, 3), 2_000_000, Parameters.DEFAULT).rises();
+        return Forecast.firstDay(new Model(shape, 3), 2_000_000, Parameters.DEFAULT)
+                .rises();
     }
 
     @Test
     void trafficThatBeginsInTheAfternoonIsWatchedFromThen() {
-        assertThat(risesOf(diary -> play(diary, 900, 60, 12, 0))).extracting(Rise::minute).containsExactly(902, 908);
+        assertThat(risesOf(diary -> play(diary, 900, 60, 12, 0)))
+                .extracting(Rise::minute)
+                .containsExactly(902, 908);
     }
 
     @Test
@@ -55,7 +58,8 @@ class FirstDayTest {
                 return 0;
             }
         }
-        return Trial.withRises(FIRST, new Alike(100, 1, (_, diary) -> day.accept(diary)), 10_000, 1).rises();
+        return Trial.withRises(FIRST, new Alike(100, 1, (_, diary) -> day.accept(diary)), 10_000, 1)
+                .rises();
     }
 
     @Test
@@ -70,13 +74,17 @@ class FirstDayTest {
         Simulation simulation = new Simulation(population, 1, List.of(risen, stayed, fitted));
 
         Forecast forecast = Forecast.of(simulation, risen);
-        assertThat(forecast.usefulShare()).isGreaterThan(0.2).isGreaterThan(0.85 * Forecast.of(simulation, fitted).usefulShare());
+        assertThat(forecast.usefulShare())
+                .isGreaterThan(0.2)
+                .isGreaterThan(0.85 * Forecast.of(simulation, fitted).usefulShare());
         assertThat(forecast.cappedShare()).isLessThan(0.2);
 
         int before = day.rises().getFirst().minute() - 1;
-        simulation.forEachKey(() -> List.of(new Releases(simulation, risen), new Releases(simulation, stayed)), (both, key) -> {
-            both.forEach(releases -> releases.publish(key));
-            assertThat(both.getFirst().total(key, before)).isEqualTo(both.getLast().total(key, before));
-        });
+        simulation.forEachKey(
+                () -> List.of(new Releases(simulation, risen), new Releases(simulation, stayed)), (both, key) -> {
+                    both.forEach(releases -> releases.publish(key));
+                    assertThat(both.getFirst().total(key, before))
+                            .isEqualTo(both.getLast().total(key, before));
+                });
     }
 }

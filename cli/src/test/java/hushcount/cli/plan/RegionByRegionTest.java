@@ -1,11 +1,11 @@
 package hushcount.cli.plan;
-import hushcount.privacy.Calibration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,7 +33,9 @@ class RegionByRegionTest {
 
         Forecast whole =
                 Forecast.of(new GeneratedPopulation(model), 1, settings, 1).getFirst();
-        Forecast measured = RegionByRegion.measure(model, 1e9, settings.stream().map(Calibration::of).toList(), 1).getFirst();
+        Forecast measured = RegionByRegion.measure(
+                        model, 1e9, settings.stream().map(Calibration::of).toList(), 1)
+                .getFirst();
 
         assertThat(measured.cappedShare()).isCloseTo(whole.cappedShare(), withinPercentage(20));
         return measured.usefulShare() / whole.usefulShare();

@@ -1,19 +1,19 @@
 package hushcount.privacy.noise;
-import java.util.stream.IntStream;
-import hushcount.privacy.Rise;
 
-import java.util.Arrays;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ public final class Publisher {
     public static final int NOT_LISTED = -1;
 
     /** With the rises of the salts. */
- private Calibration calibration;
+    private Calibration calibration;
 
     private final int day;
     private final Gaussians gaussians;
@@ -114,7 +114,9 @@ public final class Publisher {
             int last = Rise.lastMinuteOf(rises, period);
             int[] inPeriod = rises.isEmpty()
                     ? minutes
-                    : IntStream.of(minutes).map(minute -> Math.clamp(minute, first, last)).toArray();
+                    : IntStream.of(minutes)
+                            .map(minute -> Math.clamp(minute, first, last))
+                            .toArray();
             gaussians.select(key, 0, key.length, Rise.factorOf(rises, period));
             tree.derive(gaussians, salts, inPeriod, unscaled);
             double scale = calibration.scale(keyIndex, period);
@@ -128,8 +130,9 @@ public final class Publisher {
     public int firstListed(byte[] key, int offset, int length, int first, int last, long exactCount) {
         int keyIndex = KeyCodec.keyIndex(key, offset);
         if (exactCount < calibration.floor(keyIndex)
-                || (calibration.rises().isEmpty() && exactCount + largestNoise[keyIndex]
-                        <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex))) {
+                || (calibration.rises().isEmpty()
+                        && exactCount + largestNoise[keyIndex]
+                                <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex))) {
             return NOT_LISTED;
         }
         deriveNoise(key, offset, length, first, last);
@@ -151,7 +154,9 @@ public final class Publisher {
         if (Tallies.isTally(keyIndex)) {
             return Long.MAX_VALUE;
         }
-        boolean noisy = largestNoise[keyIndex] > 0 || calibration.publishing(keyIndex) != Publishing.MINUTELY || !calibration.rises().isEmpty();
+        boolean noisy = largestNoise[keyIndex] > 0
+                || calibration.publishing(keyIndex) != Publishing.MINUTELY
+                || !calibration.rises().isEmpty();
         if (noisy) {
             deriveNoise(key, offset, length, first, last);
         }

@@ -1,6 +1,7 @@
 package hushcount.privacy.noise;
 
 import hushcount.privacy.Require;
+import hushcount.privacy.Rise;
 import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
 import java.nio.ByteBuffer;
@@ -8,7 +9,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
-import hushcount.privacy.Rise;
 
 /**
  * Which salt each minute of a day has. A minute's salt follows from its <em>seed</em> and from those of the day's earlier

@@ -35,9 +35,13 @@ class RisenNoiseTest {
         byte[] key = Fixtures.key(2);
         long[] series = Fixtures.noise(publisher, key);
         for (int[] minutes : new int[][] {{0, 99, 100, 299, 300, 1439}, {31, 1000}, {150, 160}}) {
-            long[] expected = IntStream.of(minutes).mapToLong(minute -> series[minute]).toArray();
-            assertThat(new ExactCounts(new long[minutes.length]).publish(0, publisher, key, minutes)).isEqualTo(expected);
-            assertThat(IntStream.of(minutes).mapToLong(minute -> publisher.publish(key, 0, key.length, minute, 0)).toArray())
+            long[] expected =
+                    IntStream.of(minutes).mapToLong(minute -> series[minute]).toArray();
+            assertThat(new ExactCounts(new long[minutes.length]).publish(0, publisher, key, minutes))
+                    .isEqualTo(expected);
+            assertThat(IntStream.of(minutes)
+                            .mapToLong(minute -> publisher.publish(key, 0, key.length, minute, 0))
+                            .toArray())
                     .isEqualTo(expected);
         }
     }
@@ -46,16 +50,24 @@ class RisenNoiseTest {
     @Test
     void theNoiseIsAsLargeAsStatedAcrossPeriods() {
         Publisher publisher = Fixtures.publisher(RISEN);
-        List<long[]> keys = IntStream.range(0, 2000).mapToObj(key -> Fixtures.noise(publisher, Fixtures.key(key))).toList();
+        List<long[]> keys = IntStream.range(0, 2000)
+                .mapToObj(key -> Fixtures.noise(publisher, Fixtures.key(key)))
+                .toList();
         for (int[] span : new int[][] {{50, 99}, {99, 100}, {50, 120}, {120, 299}, {60, 301}, {400, 1439}}) {
-            assertThat(rootMeanSquare(keys, noise -> noise[span[1]])).isCloseTo(RISEN.stddev(0, span[1]), withinPercentage(6));
+            assertThat(rootMeanSquare(keys, noise -> noise[span[1]]))
+                    .isCloseTo(RISEN.stddev(0, span[1]), withinPercentage(6));
             assertThat(rootMeanSquare(keys, noise -> noise[span[1]] - noise[span[0]]))
                     .isCloseTo(RISEN.stddevOfChange(0, span[0], span[1]), withinPercentage(6));
         }
-        assertThat(RISEN.stddevOfChange(0, 299, 700)).isCloseTo(Math.sqrt(8) * FROZEN.stddev(0, 700), withinPercentage(1e-6));
+        assertThat(RISEN.stddevOfChange(0, 299, 700))
+                .isCloseTo(Math.sqrt(8) * FROZEN.stddev(0, 700), withinPercentage(1e-6));
     }
 
     private static double rootMeanSquare(List<long[]> keys, ToLongFunction<long[]> value) {
-        return Math.sqrt(keys.stream().mapToLong(value).map(each -> each * each).average().orElseThrow());
+        return Math.sqrt(keys.stream()
+                .mapToLong(value)
+                .map(each -> each * each)
+                .average()
+                .orElseThrow());
     }
 }

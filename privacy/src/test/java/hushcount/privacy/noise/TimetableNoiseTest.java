@@ -3,7 +3,6 @@ package hushcount.privacy.noise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The noise of hourly and daily rollups, and of the watch list. */
 class TimetableNoiseTest {
@@ -126,11 +126,18 @@ class TimetableNoiseTest {
         long[] series = published(key, 1000);
 
         for (int gap : new int[] {1, 7, 60, 480}) {
-            int[] minutes = IntStream.range(0, Tree.MINUTES).filter(minute -> (minute + 1) % gap == 0).toArray();
-            long[] expected = Arrays.stream(minutes).mapToLong(minute -> series[minute]).toArray();
-            var counts = new ExactCounts(Arrays.stream(minutes).mapToLong(_ -> 1000).toArray());
+            int[] minutes = IntStream.range(0, Tree.MINUTES)
+                    .filter(minute -> (minute + 1) % gap == 0)
+                    .toArray();
+            long[] expected =
+                    Arrays.stream(minutes).mapToLong(minute -> series[minute]).toArray();
+            var counts =
+                    new ExactCounts(Arrays.stream(minutes).mapToLong(_ -> 1000).toArray());
             assertThat(counts.publish(0, publisher, key, minutes)).isEqualTo(expected);
-            assertThat(Arrays.stream(minutes).mapToLong(minute -> counts.publish(0, publisher, key, 0, key.length, minute)).toArray()).isEqualTo(expected);
+            assertThat(Arrays.stream(minutes)
+                            .mapToLong(minute -> counts.publish(0, publisher, key, 0, key.length, minute))
+                            .toArray())
+                    .isEqualTo(expected);
         }
     }
 

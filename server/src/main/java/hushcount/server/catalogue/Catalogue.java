@@ -44,9 +44,9 @@ public final class Catalogue {
     static final int VERSION = 2;
 
     /** A first guess at a place in an index is off by about the root of its size, and each better one by the root of that. */
- private static final int BETTER_GUESSES = 2;
+    private static final int BETTER_GUESSES = 2;
 
- /** Rows of version 1 have no ids. */
+    /** Rows of version 1 have no ids. */
     private static final int DETAILS_OF_VERSION_1 = 5;
 
     interface Bytes {

@@ -1,14 +1,10 @@
 package hushcount.server.catalogue;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import hushcount.wire.Crc;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
-import hushcount.privacy.WatchList;
-import java.util.ArrayList;
-import java.util.Arrays;
+import hushcount.wire.Crc;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Tells ledgers what a day's frozen catalogue adds to each rollup's keys: a track's album, each of its artists, and so on. Any
@@ -16,11 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Credits {
     /** They take about 17 MB with ordinary names, and at most twice that. */
- private static final int CACHE_BITS = 17;
+    private static final int CACHE_BITS = 17;
 
     private static final int MOST_CACHED_BYTES = 256;
-
-    
 
     private final Catalogue catalogue;
     private final List<KeySpec> keys;
@@ -47,7 +41,7 @@ public final class Credits {
     public byte[] guess(int place) {
         byte[] cached = cache.getAcquire(place);
         // Reading the length is what fetches the array.
- return cached != null && cached.length > 0 ? cached : ItemCredits.UNKNOWN;
+        return cached != null && cached.length > 0 ? cached : ItemCredits.UNKNOWN;
     }
 
     /** That item's {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}. */
@@ -55,7 +49,8 @@ public final class Credits {
         if (guess != null && ItemCredits.areOf(guess, bytes, from, to)) {
             return guess;
         }
-        List<Catalogue.Row> rows = catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
+        List<Catalogue.Row> rows =
+                catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
         byte[] found = ItemCredits.write(bytes, from, to, rows, keys);
         if (found.length <= MOST_CACHED_BYTES) {
             cache.setRelease(placeOf(bytes, from, to), found);

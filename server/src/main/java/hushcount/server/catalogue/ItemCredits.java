@@ -23,9 +23,9 @@ import java.util.List;
  */
 public final class ItemCredits {
     /** In place of credits that are not at hand. They are those of no item. */
- public static final byte[] UNKNOWN = {};
+    public static final byte[] UNKNOWN = {};
 
- /** An event adds to at most so many keys of one rollup, which bounds its part of a log entry. */
+    /** An event adds to at most so many keys of one rollup, which bounds its part of a log entry. */
     private static final int MOST_KEYS_OF_ROLLUP = 32;
 
     private static final int ITEM = Integer.BYTES * Parameters.MAX_KEYS;
@@ -44,7 +44,8 @@ public final class ItemCredits {
             }
             if (columns.contains(WatchList.FIELD)) {
                 begin(0, 0, out);
-                ofKeys.forEach(time -> out.writeLong(WatchList.minuteOf(time.getFirst()).orElseThrow()));
+                ofKeys.forEach(time ->
+                        out.writeLong(WatchList.minuteOf(time.getFirst()).orElseThrow()));
             }
         }
         return out.toByteArray();
@@ -71,7 +72,7 @@ public final class ItemCredits {
 
     static boolean areOf(byte[] credits, byte[] bytes, int from, int to) {
         int end = ITEM + to - from;
- return end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to);
+        return end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to);
     }
 
     /** How many keys the item has in a rollup from the catalogue. */

@@ -1,7 +1,5 @@
 package hushcount.server.control;
-import hushcount.server.control.plan.RisePlanner;
 
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -12,6 +10,7 @@ import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.Protocol.Outcome;
@@ -22,6 +21,7 @@ import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
+import hushcount.server.control.plan.RisePlanner;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.release.FirstMinutes;
@@ -71,7 +71,8 @@ final class ControllerLeader {
             ClusterClock clock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            KnownKeysDrafter drafter, LocalFiles files) {}
+            KnownKeysDrafter drafter,
+            LocalFiles files) {}
 
     private final Environment env;
     private final Office office;

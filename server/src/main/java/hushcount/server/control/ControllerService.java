@@ -1,10 +1,10 @@
 package hushcount.server.control;
 
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Auditing;
@@ -70,7 +70,7 @@ public final class ControllerService implements AutoCloseable {
     private final SurvivorCheck survivorCheck;
     private final CounterReader counters;
     private final KnownKeysDrafter drafter;
- private final LocalFiles files;
+    private final LocalFiles files;
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
@@ -96,13 +96,14 @@ public final class ControllerService implements AutoCloseable {
             ClusterClock wallClock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
-            KnownKeysDrafter drafter, LocalFiles files) {
+            KnownKeysDrafter drafter,
+            LocalFiles files) {
         this.env = env;
         warnings.noteWorking(env.nanoTime());
         this.survivorCheck = survivorCheck;
         this.counters = counters;
         this.drafter = drafter;
- this.files = files;
+        this.files = files;
         this.founding = founding;
         this.peers = peers;
         this.raft = raft;
@@ -233,7 +234,8 @@ public final class ControllerService implements AutoCloseable {
 
     private Protocol.Outcome carryOut(ControllerLeader leader, Order order)
             throws ExecutionException, InterruptedException, TimeoutException {
-        if (order.request() instanceof AdminRequest.SetClock && founding.genesis().onTestClock()) {
+        if (order.request() instanceof AdminRequest.SetClock
+                && founding.genesis().onTestClock()) {
             leader.prepareToMoveClock();
         }
         return leader.carryOut(order.operator(), admin -> {

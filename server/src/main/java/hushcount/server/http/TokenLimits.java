@@ -1,8 +1,8 @@
 package hushcount.server.http;
-import hushcount.privacy.Rise;
 
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.Rise;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Schedule;
@@ -95,7 +95,8 @@ final class TokenLimits {
                 .takeWhile(day -> !day.closed())
                 .map(day -> day.plan().calibration())
                 .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
-                .mapToInt(day -> (day.parameters().mostKeysTouched() - pointsOfDailyRollups(day.parameters())) * Rise.factorOf(day.rises(), day.rises().size()))
+                .mapToInt(day -> (day.parameters().mostKeysTouched() - pointsOfDailyRollups(day.parameters()))
+                        * Rise.factorOf(day.rises(), day.rises().size()))
                 .reduce(ALWAYS_CHARGED_KEYS, Math::max);
     }
 

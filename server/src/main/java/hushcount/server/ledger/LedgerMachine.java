@@ -1,8 +1,8 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.admin.FailedAudit;
+import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;

@@ -137,7 +137,8 @@ public final class Services implements AutoCloseable {
                     wallClock,
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
-                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap), files));
+                    new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
+                    files));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,

@@ -1,5 +1,4 @@
 package hushcount.server.read;
-import hushcount.privacy.Rise;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -8,6 +7,7 @@ import hushcount.privacy.Estimation;
 import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Rise;
 import hushcount.privacy.RollupRule;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.release.Releases;
@@ -56,7 +56,9 @@ public final class PrivacyReport {
                         .mapToObj(index -> describe(calibration, index))
                         .toList());
         report.put("caps_may_rise", parameters.caps().largestRise() > 1);
-        report.put("rises", calibration.rises().stream().map(rise -> describe(day, rise)).toList());
+        report.put(
+                "rises",
+                calibration.rises().stream().map(rise -> describe(day, rise)).toList());
         report.put("known_keys", day.plan().knownKeys() != null);
         report.put("paced", parameters.caps().paced());
         report.put("preferred_keys", day.plan().calibration().preferredKeys() != null);

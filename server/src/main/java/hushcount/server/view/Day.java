@@ -1,11 +1,11 @@
 package hushcount.server.view;
-import hushcount.privacy.Rise;
-import hushcount.privacy.Calibration;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
+import hushcount.privacy.Rise;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +39,7 @@ public record Day(
         boolean closed,
         @Nullable Publication closing,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> givenUpShards,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rise> orderedRises) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rise> orderedRises) {
     public Day {
         counterShards = closing == null ? counterShards : closing.digests().size();
         givenUpShards = Objects.requireNonNullElse(givenUpShards, List.of());
@@ -47,8 +47,29 @@ public record Day(
     }
 
     /** One whose caps have not risen. */
-    public Day(DayPlan plan, Duration lateness, Duration earliness, int retentionDays, int counterShards, int firstMinute, int presumedFirstMinute, boolean closed, @Nullable Publication closing, List<Integer> givenUpShards) {
-        this(plan, lateness, earliness, retentionDays, counterShards, firstMinute, presumedFirstMinute, closed, closing, givenUpShards, List.of());
+    public Day(
+            DayPlan plan,
+            Duration lateness,
+            Duration earliness,
+            int retentionDays,
+            int counterShards,
+            int firstMinute,
+            int presumedFirstMinute,
+            boolean closed,
+            @Nullable Publication closing,
+            List<Integer> givenUpShards) {
+        this(
+                plan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards,
+                firstMinute,
+                presumedFirstMinute,
+                closed,
+                closing,
+                givenUpShards,
+                List.of());
     }
 
     /** One that lets no day expire. */
@@ -77,7 +98,9 @@ public record Day(
                 firstMinute,
                 presumedFirstMinute,
                 true,
-                last, givenUpShards, List.of());
+                last,
+                givenUpShards,
+                List.of());
     }
 
     /** For a day that turns out to have begun later. What an older release has answered of it stays. */
@@ -101,7 +124,9 @@ public record Day(
                 first,
                 presumed,
                 closed,
-                closing, givenUpShards, orderedRises);
+                closing,
+                givenUpShards,
+                orderedRises);
     }
 
     /** Its estimates and changes read values from here on. Before its first minute, those are noise around zero. */
@@ -119,7 +144,9 @@ public record Day(
                 firstMinute,
                 presumedFirstMinute,
                 closed,
-                closing, shards, orderedRises);
+                closing,
+                shards,
+                orderedRises);
     }
 
     /** The calibration that ledgers are to follow. */
@@ -137,7 +164,18 @@ public record Day(
     }
 
     private Day with(DayPlan newPlan, List<Rise> ordered) {
-        return new Day(newPlan, lateness, earliness, retentionDays, counterShards, firstMinute, presumedFirstMinute, closed, closing, givenUpShards, ordered);
+        return new Day(
+                newPlan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards,
+                firstMinute,
+                presumedFirstMinute,
+                closed,
+                closing,
+                givenUpShards,
+                ordered);
     }
 
     boolean isComplete() {
@@ -155,7 +193,9 @@ public record Day(
                 firstMinute == 0 ? first : firstMinute,
                 presumedFirstMinute,
                 closed,
-                closing, givenUpShards, orderedRises);
+                closing,
+                givenUpShards,
+                orderedRises);
     }
 
     public int number() {

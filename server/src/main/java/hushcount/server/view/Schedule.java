@@ -56,7 +56,11 @@ public record Schedule(
 
     /** The next version, with this in place of the day of its number. */
     public Schedule with(Day changed) {
-        return withDays(firstMinute, days.stream().map(day -> day.number() == changed.number() ? changed : day).toList());
+        return withDays(
+                firstMinute,
+                days.stream()
+                        .map(day -> day.number() == changed.number() ? changed : day)
+                        .toList());
     }
 
     public Schedule with(StoredCatalogue stored) {

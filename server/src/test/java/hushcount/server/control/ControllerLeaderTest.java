@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
@@ -44,6 +43,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -336,7 +336,10 @@ class ControllerLeaderTest implements Peers {
                                 PaperCluster.START.toEpochMilli(),
                                 () -> replica.machine.state().progress()),
                         null,
-                        null, null, _ -> Optional.empty()), roster);
+                        null,
+                        null,
+                        _ -> Optional.empty()),
+                roster);
     }
 
     /** Every counter reports that it has closed the next minute, and then that it has saved what was agreed. */

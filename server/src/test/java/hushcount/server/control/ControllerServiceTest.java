@@ -2,7 +2,6 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.server.control.link.RosterKeeper;
@@ -27,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -101,7 +101,11 @@ class ControllerServiceTest {
                 new Host(replica),
                 new ControllerCopies(new NodeDirectory(directory), () -> null),
                 rosters,
-                clock, null, null, null, _ -> Optional.empty());
+                clock,
+                null,
+                null,
+                null,
+                _ -> Optional.empty());
     }
 
     private RosterKeeper rosters(Peers peers) throws IOException {

@@ -103,8 +103,10 @@ class CatalogueImportTest extends WithStagedNode {
         store("?split_artist=%7C", "track,artist,artist_id\nhit,Ada|Bo|Bo,a1|b1|b2");
 
         assertThat(groups("artist_id")).containsExactly("a1", "b1", "b2");
- assertThat(node.get("/v1/counts?artist=Bo&artist_id=b2&region=US").status()).isEqualTo(200);
- assertThat(node.get("/v1/counts?artist=Ada&artist_id=b2&region=US").status()).isEqualTo(404);
+        assertThat(node.get("/v1/counts?artist=Bo&artist_id=b2&region=US").status())
+                .isEqualTo(200);
+        assertThat(node.get("/v1/counts?artist=Ada&artist_id=b2&region=US").status())
+                .isEqualTo(404);
     }
 
     @Test

@@ -23,7 +23,11 @@ public final class Estimators {
             Estimator.Published tallies,
             Estimator.Published activity) {
         return calibration.versions().scalesBySpan()
-                ? RisingEstimator.of(calibration, keyIndex, tallies, (period, converted) -> new SpanEstimator(period, keyIndex, converted, activity))
+                ? RisingEstimator.of(
+                        calibration,
+                        keyIndex,
+                        tallies,
+                        (period, converted) -> new SpanEstimator(period, keyIndex, converted, activity))
                 : new HalvesEstimator(calibration, firstMinute, keyIndex, tallies, activity);
     }
 
@@ -35,7 +39,9 @@ public final class Estimators {
     /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads those of its start. */
     public static IntStream tallyMinutes(Calibration calibration, int minute) {
         return calibration.versions().scalesBySpan()
-                ? IntStream.concat(RisingEstimator.tallyMinutes(calibration.rises(), minute), IntStream.concat(IntStream.of(Anchors.before(minute)), IntStream.of(minute)))
+                ? IntStream.concat(
+                        RisingEstimator.tallyMinutes(calibration.rises(), minute),
+                        IntStream.concat(IntStream.of(Anchors.before(minute)), IntStream.of(minute)))
                 : HalvesEstimator.tallyMinutes(minute);
     }
 }

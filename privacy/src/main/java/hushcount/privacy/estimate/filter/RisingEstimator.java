@@ -1,12 +1,11 @@
 package hushcount.privacy.estimate.filter;
 
-import hushcount.privacy.estimate.Estimate;
-import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.Waypoints;
-
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Rise;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.Waypoints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +42,12 @@ final class RisingEstimator implements Estimator {
         if (rises.isEmpty()) {
             return maker.of(calibration, tallies);
         }
-        List<Calibration> periods =
-                IntStream.rangeClosed(0, rises.size()).mapToObj(calibration::likePeriod).toList();
-        List<TallyRule> rules =
-                periods.stream().map(like -> new TallyRule(like.parameters(), keyIndex)).toList();
+        List<Calibration> periods = IntStream.rangeClosed(0, rises.size())
+                .mapToObj(calibration::likePeriod)
+                .toList();
+        List<TallyRule> rules = periods.stream()
+                .map(like -> new TallyRule(like.parameters(), keyIndex))
+                .toList();
         List<Estimator> estimators = IntStream.range(0, periods.size())
                 .mapToObj(period -> maker.of(periods.get(period), inStridesOf(period, rises, rules, tallies)))
                 .toList();

@@ -196,11 +196,9 @@ class SpanEstimatorTest {
                 Estimator estimator = Estimators.ofEveryone(CALIBRATION, 0, 0, tallies, tallies)
                         .ofGroup(tallies);
                 total(estimator, minute, played(0, MINUTES));
-                assertThat(Estimators.tallyMinutes(CALIBRATION, minute))
-                        .containsAll(read);
+                assertThat(Estimators.tallyMinutes(CALIBRATION, minute)).containsAll(read);
                 estimator.change(since, minute, 0, Waypoints.NONE, 1000);
-                assertThat(IntStream.of(since, minute)
-                                .flatMap(at -> Estimators.tallyMinutes(CALIBRATION, at)))
+                assertThat(IntStream.of(since, minute).flatMap(at -> Estimators.tallyMinutes(CALIBRATION, at)))
                         .containsAll(read);
             }
         }

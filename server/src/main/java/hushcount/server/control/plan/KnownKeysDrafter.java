@@ -6,7 +6,6 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Publishing;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.plan.KnownKeysPlanner.Choice;
 import hushcount.server.control.quorum.Quorum;

@@ -128,7 +128,8 @@ public final class RisePlanner {
                 release,
                 whole,
                 counters.lookUp(state.topology(), published, keys, minutes)
-                        .thenApply(found -> (position, minute) ->
-                                midnight + minute < first ? 0 : found.get(position).count(midnight + minute - first)));
+                        .thenApply(found -> (position, minute) -> midnight + minute < first
+                                ? 0
+                                : found.get(position).count(midnight + minute - first)));
     }
 }

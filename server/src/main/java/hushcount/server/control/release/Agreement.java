@@ -61,7 +61,9 @@ public final class Agreement {
 
     /** The history of a minute on which all shards agree. */
     static long historyOf(Topology topology, NodeReports nodeReports, int minute) {
-        return agreed(nodeReports.counterCopies(topology, 0), quorum(topology, 0), minute).orElseThrow().history();
+        return agreed(nodeReports.counterCopies(topology, 0), quorum(topology, 0), minute)
+                .orElseThrow()
+                .history();
     }
 
     /** Whether a quorum of a shard's copies have a publication on disk. */

@@ -1,10 +1,9 @@
 package hushcount.server.control.release;
-import hushcount.privacy.Rise;
-import hushcount.privacy.Calibration;
-import hushcount.server.view.Histories;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
+import hushcount.privacy.Rise;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.placement.Placements;
@@ -15,6 +14,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
+import hushcount.server.view.Histories;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
 import hushcount.server.view.Origin;
@@ -133,7 +133,8 @@ public final class Calendar {
                 || state.schedule().day(Minutes.day(old.nextMinute())).isEmpty()) {
             return Optional.empty();
         }
-        return Agreement.next(state, nodeReports).map(agreed -> noteRises(state, nodeReports, agreed).with(old.withAgreed(agreed)));
+        return Agreement.next(state, nodeReports)
+                .map(agreed -> noteRises(state, nodeReports, agreed).with(old.withAgreed(agreed)));
     }
 
     /** Readers must know the noise of each minute that they are shown, so the plan takes the rises from the counters. */
@@ -146,7 +147,9 @@ public final class Calendar {
             long history = Agreement.historyOf(state.topology(), nodeReports, minute);
             rises = Histories.risesThrough(calibration, rises, Minutes.ofDay(minute), history);
         }
-        return rises.equals(calibration.rises()) ? state : state.with(state.schedule().with(day.withRises(rises)));
+        return rises.equals(calibration.rises())
+                ? state
+                : state.with(state.schedule().with(day.withRises(rises)));
     }
 
     /** Its second step, once no single fault can lose it. */

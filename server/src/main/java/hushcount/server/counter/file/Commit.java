@@ -1,11 +1,11 @@
 package hushcount.server.counter.file;
-import hushcount.privacy.Rise;
-import hushcount.privacy.Calibration;
-import hushcount.server.view.Histories;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Rise;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.view.Histories;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
@@ -32,9 +32,11 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
     public Salts salts(Calibration day) {
         List<Rise> rises = List.of();
         for (int index = 0; index < stamps.size(); index++) {
-            rises = Histories.risesThrough(day, rises, first() + index, stamps.get(index).history());
+            rises = Histories.risesThrough(
+                    day, rises, first() + index, stamps.get(index).history());
         }
-        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray()).withRises(rises);
+        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray())
+                .withRises(rises);
     }
 
     Section toSection() {

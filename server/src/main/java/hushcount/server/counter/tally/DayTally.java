@@ -1,9 +1,8 @@
 package hushcount.server.counter.tally;
-import hushcount.privacy.Rise;
-import hushcount.server.view.Histories;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Rise;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Checkpoint;
@@ -20,6 +19,7 @@ import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.view.Histories;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -197,7 +197,10 @@ public final class DayTally implements AutoCloseable {
             unwritten = null;
         }
         history = new History(plan, open.salts(), keys.index(), joined(history.sections(), added), unwritten);
-        long heads = Histories.of(plan.calibration(), hasher.hash(position), Rise.factorAt(open.salts().rises(), minute));
+        long heads = Histories.of(
+                plan.calibration(),
+                hasher.hash(position),
+                Rise.factorAt(open.salts().rises(), minute));
         int count = stampCount;
         long previous = count == 0 ? 0 : stamps[count - 1].digest();
         stamps[count] = Digests.stamp(hasher, identity, previous, minute, heads, changes.content(), changes.seed());

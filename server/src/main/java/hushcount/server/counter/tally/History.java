@@ -25,7 +25,12 @@ public record History(
         List<Section> sections,
         @Nullable NewestMinute newest) {
     public static History ofArchive(Plan plan, DayContents archive) {
-        return new History(plan, archive.commit().salts(plan.calibration()), archive.directory().orElseThrow(), archive.sections(), null);
+        return new History(
+                plan,
+                archive.commit().salts(plan.calibration()),
+                archive.directory().orElseThrow(),
+                archive.sections(),
+                null);
     }
 
     /** What follows the runs, if it is this minute of the day or an earlier one. */

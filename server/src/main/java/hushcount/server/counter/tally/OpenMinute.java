@@ -1,9 +1,9 @@
 package hushcount.server.counter.tally;
-import hushcount.privacy.Rise;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Rise;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.DayContents;
@@ -103,7 +103,7 @@ final class OpenMinute {
         for (Slice slice : slices) {
             if (TagRow.isIn(slice)) {
                 seed += TagRow.tagOf(slice);
-factor = Math.max(factor, TagRow.factorOf(slice));
+                factor = Math.max(factor, TagRow.factorOf(slice));
                 continue;
             }
             for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.files;
-import hushcount.privacy.Calibration;
 
+import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.Effects;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -127,8 +127,7 @@ public final class Proposer {
         }
         int minute = Math.max(committed.openMinute(), Minutes.of(orders.timeMillis()));
         List<DayRules> news = orders.days().stream()
-                .filter(rules -> rules.day() >= Minutes.day(minute)
-                        && committed.lacks(rules))
+                .filter(rules -> rules.day() >= Minutes.day(minute) && committed.lacks(rules))
                 .toList();
         boolean timeMoved = Math.min(orders.awaitedMillis(), orders.timeMillis()) > committed.timeMillis();
         if (!sealing && (minute > committed.openMinute() || timeMoved || !news.isEmpty())) {

@@ -188,10 +188,7 @@ public final class Slot implements AutoCloseable {
         }
         boolean keepsFilter = newIdCapacity == idCapacity();
         Region packed = new Repacker(calibration, precisions, region(), part)
-                .repack(
-                        keepsFilter
-                                ? region().filter.copy()
-                                : IdFilter.sizedFor(calibration, newIdCapacity));
+                .repack(keepsFilter ? region().filter.copy() : IdFilter.sizedFor(calibration, newIdCapacity));
         if (hasWrongSamples) {
             packed.close();
             throw new AuditException(

@@ -70,7 +70,9 @@ public final class BlockKeys {
         for (int key = 0; key < book.keyCount(); key++) {
             for (int event = from; event < to; event++) {
                 // A rollup from the catalogue that has no key for the event has only its index here.
- out[key][event] = lengths[key][event] == 1 ? 0 : fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
+                out[key][event] = lengths[key][event] == 1
+                        ? 0
+                        : fields.hash(bytes.array(), starts[key][event], hashes[key][event]);
             }
         }
     }
@@ -92,9 +94,9 @@ public final class BlockKeys {
     }
 
     /** It needs no hash of the whole key, which {@link FieldHasher} takes only on a day without rollups. */
- void endKey(int key, int event) {
- lengths[key][event] = bytes.size() - starts[key][event];
-}
+    void endKey(int key, int event) {
+        lengths[key][event] = bytes.size() - starts[key][event];
+    }
 
     private void useValues(int size) {
         int[] keyStarts = starts[0];

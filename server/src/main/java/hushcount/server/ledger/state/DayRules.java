@@ -1,12 +1,12 @@
 package hushcount.server.ledger.state;
-import hushcount.privacy.Rise;
-import hushcount.formats.Minutes;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Rise;
 import hushcount.server.view.Day;
 import hushcount.server.view.Schedule;
 import hushcount.wire.ByteReader;
@@ -68,8 +68,15 @@ public record DayRules(
     /** Whether these logged rules are the controller's, apart from the rises, which each ledger logs in its own time. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
-        return planned.withRises(List.of()).equals(
-                new DayRules(day, calibration.withRises(List.of()), latenessMillis, earlinessMillis, shards, planned.reachesBack, catalogue));
+        return planned.withRises(List.of())
+                .equals(new DayRules(
+                        day,
+                        calibration.withRises(List.of()),
+                        latenessMillis,
+                        earlinessMillis,
+                        shards,
+                        planned.reachesBack,
+                        catalogue));
     }
 
     /**
@@ -81,7 +88,9 @@ public record DayRules(
         for (Rise ordered : planned.calibration.rises()) {
             int passed = Math.max(openMinute - Minutes.firstOf(day), Rise.firstMinuteOf(rises, rises.size()));
             int minute = Math.max(ordered.minute(), passed + 1);
-            if (ordered.factor() > Rise.factorOf(rises, rises.size()) && minute < Minutes.PER_DAY && agreeWith(planned)) {
+            if (ordered.factor() > Rise.factorOf(rises, rises.size())
+                    && minute < Minutes.PER_DAY
+                    && agreeWith(planned)) {
                 rises = new Rise(minute, ordered.factor()).after(rises);
             }
         }
@@ -89,7 +98,14 @@ public record DayRules(
     }
 
     private DayRules withRises(List<Rise> rises) {
-        return new DayRules(day, calibration.withRises(rises), latenessMillis, earlinessMillis, counterShards, reachesBack, catalogue);
+        return new DayRules(
+                day,
+                calibration.withRises(rises),
+                latenessMillis,
+                earlinessMillis,
+                counterShards,
+                reachesBack,
+                catalogue);
     }
 
     public static void writeAll(Collection<DayRules> days, ByteWriter out) {

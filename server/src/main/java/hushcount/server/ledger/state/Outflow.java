@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
-import hushcount.privacy.Rise;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Rise;
 import hushcount.server.identity.Genesis;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Cursor;

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.state;
 
-import hushcount.server.catalogue.ItemCredits;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
@@ -9,10 +8,10 @@ import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.Credits;
 import hushcount.server.catalogue.FrozenCatalogues;
+import hushcount.server.catalogue.ItemCredits;
 import hushcount.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,17 +38,16 @@ public final class RollupKeys {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Rollup(int keyIndex, int columns, boolean isWatchList, Field[] fields) {}
 
-    
- private final DayRules rules;
+    private final DayRules rules;
     private final BlockKeys keys;
     private final FrozenCatalogues catalogues;
     private final boolean areAllPlain;
-    
-// By event.
- private final int[] itemStarts;
- private final int[] itemEnds;
- private final int[] places;
- private final byte[][] creditsOfEvent;
+
+    // By event.
+    private final int[] itemStarts;
+    private final int[] itemEnds;
+    private final int[] places;
+    private final byte[][] creditsOfEvent;
 
     private @Nullable Credits credits;
     private List<String> batchFields = List.of();
@@ -62,9 +60,9 @@ public final class RollupKeys {
         this.catalogues = catalogues;
         areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
         itemStarts = new int[mostEvents];
- itemEnds = new int[mostEvents];
- places = new int[mostEvents];
- creditsOfEvent = new byte[mostEvents][0];
+        itemEnds = new int[mostEvents];
+        places = new int[mostEvents];
+        creditsOfEvent = new byte[mostEvents][0];
     }
 
     public void turnTo(List<String> fields) {

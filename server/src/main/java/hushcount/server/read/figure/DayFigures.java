@@ -10,8 +10,8 @@ import hushcount.privacy.Timetable;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
-import hushcount.server.read.release.DayKeys;
 import hushcount.privacy.estimate.filter.Estimators;
+import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ public final class DayFigures {
     private final Map<Group, Estimator> byGroup = new HashMap<>();
     private final Map<Noise, Double> stddevs = new HashMap<>();
     /** By key, and null for one that stands alone; empty on a day without estimates. */
- private final List<@Nullable Estimator> estimators;
+    private final List<@Nullable Estimator> estimators;
 
     private final Fetch tallies;
 
@@ -59,10 +59,12 @@ public final class DayFigures {
         PreferredKeys.Filter preferences = release.calibration().preferences();
         estimators = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
-                .<@Nullable Estimator>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0)) ? null : estimatorOf(new Group(
-                        KeyCodec.keyIndex(key, 0),
-                        Tallies.groupOf(parameters, key),
-                        preferences.contains(key, 0, key.length))))
+                .<@Nullable Estimator>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0))
+                        ? null
+                        : estimatorOf(new Group(
+                                KeyCodec.keyIndex(key, 0),
+                                Tallies.groupOf(parameters, key),
+                                preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
                 .flatMap(minute -> Estimators.tallyMinutes(release.calibration(), minute - midnight))
@@ -130,22 +132,24 @@ public final class DayFigures {
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
         int ofDay = minute - midnight;
- Estimator estimator = estimatorOf(key);
+        Estimator estimator = estimatorOf(key);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-estimator == null ? null : estimator.total(ofDay, waypoints, count));
+                estimator == null ? null : estimator.total(ofDay, waypoints, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
         Estimator estimator = estimatorOf(key);
- return new Figure(
+        return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
-                estimator == null ? null : estimator.change(since - midnight, minute - midnight, before, waypoints, count));
+                estimator == null
+                        ? null
+                        : estimator.change(since - midnight, minute - midnight, before, waypoints, count));
     }
 
     private @Nullable Estimator estimatorOf(int key) {
- return estimators.isEmpty() ? null : estimators.get(key);
-}
+        return estimators.isEmpty() ? null : estimators.get(key);
+    }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */
     private double stddev(int key, int since, int minute) {

@@ -18,7 +18,11 @@ public final class TagRow {
 
     /** The chunk that follows a minute's rows, and seals through {@code sealedMinute}. */
     public static Chunk seal(Cursor from, int counterShards, int sealedMinute, int child, long tag, int factor) {
-        byte[] key = new ByteWriter().writeByte(KEY_INDEX).writeLong(tag).writeByte((byte) factor).toByteArray();
+        byte[] key = new ByteWriter()
+                .writeByte(KEY_INDEX)
+                .writeLong(tag)
+                .writeByte((byte) factor)
+                .toByteArray();
         ByteWriter row = new ByteWriter();
         Slice.writeRow(row, key, 0, factor > 1 ? KEY_BYTES + 1 : KEY_BYTES, 0);
         return Chunk.Builder.forEveryShard(counterShards, row.toByteArray(), tag)
@@ -27,7 +31,8 @@ public final class TagRow {
 
     /** Of a slice that is not read yet. */
     public static boolean isIn(Slice slice) {
-        return (slice.bytes() == Slice.rowBytes(KEY_BYTES, 0) || hasFactor(slice)) && slice.array()[slice.position() + 1] == KEY_INDEX;
+        return (slice.bytes() == Slice.rowBytes(KEY_BYTES, 0) || hasFactor(slice))
+                && slice.array()[slice.position() + 1] == KEY_INDEX;
     }
 
     public static int factorOf(Slice slice) {

@@ -1,9 +1,4 @@
 package hushcount.server.counter.tally;
-import hushcount.server.shuffle.outbox.Cursor;
-import hushcount.server.shuffle.outbox.TagRow;
-import hushcount.server.shuffle.outbox.Slice;
-import hushcount.server.counter.file.Pages;
-import hushcount.server.counter.file.KeyHasher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +7,12 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.Reference;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.identity.Genesis.HashKey;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.shuffle.outbox.TagRow;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,9 @@ class RisingNoiseTest {
             Candidates candidates = new Candidates(plan, Salts.NONE, hasher, table.entries(), pages, 0);
             OpenMinute open = new OpenMinute(plan, Salts.NONE, hasher, table, candidates, 0);
             for (int[] factorsOfLedgers : new int[][] {{1, 1, 1}, {1, 8, 1}, {8, 8, 1}, {250, 8, 1}, {1, 1, 1}}) {
-                open.add(IntStream.of(factorsOfLedgers).mapToObj(RisingNoiseTest::seal).toList());
+                open.add(IntStream.of(factorsOfLedgers)
+                        .mapToObj(RisingNoiseTest::seal)
+                        .toList());
                 var _ = open.close(section -> section);
             }
             assertThat(open.salts().rises()).containsExactly(new Rise(1, 8), new Rise(3, 250));

@@ -1,5 +1,4 @@
 package hushcount.server.ledger.state;
-import hushcount.wire.HashRange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,13 +7,15 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
+import hushcount.wire.HashRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LateRiseTest {
     private static final int DAY = 20_500;
     private static final Calibration FROZEN = Calibration.of(CapChooser.firstDay(Parameters.DEFAULT));
-    private static final DayRules ORDERED = new DayRules(DAY, FROZEN.withRises(List.of(new Rise(10, 8), new Rise(16, 100))), 0, 0);
+    private static final DayRules ORDERED =
+            new DayRules(DAY, FROZEN.withRises(List.of(new Rise(10, 8), new Rise(16, 100))), 0, 0);
 
     private static Standing openAt(int minute) {
         Standing blank = new Standing(HashRange.ALL, Minutes.firstOf(DAY), 0, 0, List.of(), List.of());

@@ -243,7 +243,8 @@ final class Judge {
             CapRule.Fit fit =
                     admission.fit(minuteOfDay, Minutes.of(events.timesMillis[event]) - (minute - minuteOfDay), id);
             rows.turnTo(event);
-            if (fit != CapRule.Fit.FITS && (!admission.samplesRefusal(minuteOfDay, id) || table.wasTallied(block, event))) {
+            if (fit != CapRule.Fit.FITS
+                    && (!admission.samplesRefusal(minuteOfDay, id) || table.wasTallied(block, event))) {
                 codes[event] = verdictFor(fit).code();
             } else if (!hasRoom) {
                 codes[event] = Verdict.RETRY.code();
