@@ -42,6 +42,11 @@ public record Activity(List<Long> listeners, double stddev) {
 
     private static final double SPREAD = 0.9;
 
+    /** Heavy listeners repeat more, and may do so: an event asks for this much more each time the events grow tenfold. */
+    private static final double FURTHER_POINTS_PER_EVENT = 1;
+
+    private static final int ORDINARY_EVENTS = 100;
+
     public Activity {
         listeners = List.copyOf(listeners);
         Require.that(listeners.size() == LEVELS, "activity needs a number for each level");
@@ -54,7 +59,8 @@ public record Activity(List<Long> listeners, double stddev) {
 
     /** Listeners who are as uneven as real ones, with this mean of events. */
     static Activity expected(int events, long listeners) {
-        return withMeanDemand(POINTS_PER_EVENT * events, listeners);
+        double forRepeats = FURTHER_POINTS_PER_EVENT * Math.max(0, StrictMath.log10((double) events / ORDINARY_EVENTS));
+        return withMeanDemand((POINTS_PER_EVENT + forRepeats) * events, listeners);
     }
 
     /** The same with this mean of points asked for. */

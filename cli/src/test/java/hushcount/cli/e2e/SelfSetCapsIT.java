@@ -41,7 +41,7 @@ class SelfSetCapsIT {
     }
 
     @Test
-    void aReplayPacesItsFirstDayAndLearnsItsSecondDaysCaps() throws IOException {
+    void aReplayThinsNobodyOnItsFirstDayAndLearnsItsSecondDaysCaps() throws IOException {
         Files.writeString(
                 work.resolve("plays"),
                 Play.ndjson(IntStream.range(0, 48)
@@ -56,16 +56,17 @@ class SelfSetCapsIT {
                 .ok();
 
         JsonNode days = Json.MAPPER.readTree(work.resolve("out/replay.json")).required("days");
-        assertThat(days.at("/0/caps/points").asInt()).isEqualTo(120);
+        assertThat(days.at("/0/caps/points").asInt()).isEqualTo(240);
         assertThat(days.at("/1/caps/points").asInt()).isBetween(600, 1000);
-        assertThat(countedShareAt22("2026-03-05")).isGreaterThan(0.04);
-        assertThat(countedShareAt22("2026-03-06")).isGreaterThan(0.3);
+        assertThat(countedShare("2026-03-05", "08")).isEqualTo(1);
+        assertThat(countedShare("2026-03-05", "10")).isZero();
+        assertThat(countedShare("2026-03-06", "22")).isEqualTo(1);
     }
 
-    private double countedShareAt22(String day) throws IOException {
+    private double countedShare(String day, String hour) throws IOException {
         return Files.readAllLines(work.resolve("out/" + day + "T2359Z.ndjson")).stream()
                         .map(Json.MAPPER::readTree)
-                        .filter(row -> row.required("track").asString().startsWith(day + "T22"))
+                        .filter(row -> row.required("track").asString().startsWith(day + "T" + hour))
                         .mapToDouble(row -> row.required("count").asDouble())
                         .sum()
                 / (LISTENERS * EVENTS_IN_HOUR);
@@ -83,13 +84,13 @@ class SelfSetCapsIT {
                     Cli.in(work).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString());
             Cli operator = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
             Instant evening = FIRST_DAY.plus(ofHours(20));
-            Files.writeString(work.resolve("plays"), Play.ndjson(plays(evening, 600)));
+            Files.writeString(work.resolve("plays"), Play.ndjson(plays(evening, 900)));
             cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.INGEST))
                     .run("send", "plays")
                     .ok();
             cluster.setClock(evening.plusSeconds(60));
             cluster.awaitPublished(evening);
-            assertThat(operator.run("status").out()).contains("The caps do not fit: 120 points");
+            assertThat(operator.run("status").out()).contains("The caps do not fit: 240 points");
 
             Instant later = FIRST_DAY.plus(ofDays(3));
             cluster.setClock(later.plusSeconds(60));
