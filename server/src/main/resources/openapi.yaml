@@ -686,6 +686,17 @@ components:
         preferred_keys:
           description: Whether the last 30% of each listener's points are kept for the day before's largest keys and for new releases.
           type: boolean
+        paced: {description: "Whether heavy listeners are thinned, so that their points last until midnight.", type: boolean}
+        caps_may_rise: {description: Whether the caps can rise within this day., type: boolean}
+        rises:
+          description: The rises of the main key's caps so far. `caps` has those that the day began with.
+          type: array
+          items:
+            type: object
+            properties:
+              from: {type: string, format: date-time}
+              points: {type: integer}
+              per_key: {type: integer}
         cap_rule_version: {description: A day keeps the rules that it began with., type: integer}
         estimator_version: {type: integer}
         lateness_seconds: {type: integer}
