@@ -16,6 +16,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
 | | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
+| | [rising-caps.md](rising-caps.md) | A first day without pacing, whose caps rise within minutes if its listeners are heavy |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
 | | [access.md](access.md) | Tokens for one label, enforced where reads get their counts and names |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |

@@ -73,15 +73,13 @@ It does not check pacing or the points kept for preferred keys, which only refus
 | Exact charges, `per_key` to 100 | The plays | `Repeats.EXACT`, judged and audited | A setting, and histories in `plan` and the benchmarks. Callers that keep only a count charge n² under it. |
 | Prices by key | None | A ladder of 2^(step/4), up to 55,000; `SlotJudge.setPriceStep` | Each key's step in the plan; noise by step |
 | A rollup with its own matrix | Its plays, with hours or 0 in place of minutes | `Charges` for a tree of any height. One level gives n². | Passing the rollup's time and shares |
-| Caps that change at a logged minute | None | | See below |
+| Caps that change at a logged minute | None | `Rise`, judged and audited | |
 | A watch list | An account with `per_key` 1 and 16 points | An effect says for each key by itself whether it counted | Offering it events that the main key refuses |
 | Several keys of one rollup for an event | None | A play names its key index | More plays in an effect than there are accounts |
 
 - **Prices start at 1.** The tallies' tier 0 and the bound on keys touched need every event to cost a point. To make a key cheaper, raise the points and the others' prices.
   Steps of 19% in price are 9% in noise.
-- **A change of caps.** Let period j have noise σⱼ and points Pⱼ ∝ σⱼ². Then Σⱼ ‖Cxⱼ‖²/σⱼ² is within the budget if Σⱼ spentⱼ/Pⱼ ≤ 1. So the cap state can hold that share in the
-  points of the period of the account's latest minute, and be multiplied by Pⱼ₊₁/Pⱼ, rounded up, at the first play of the next. Plays of earlier periods have no cross term. A coarse minute
-  may move one into the new period, which only overcharges, as long as the new tree keeps the day's minutes as its leaves. `Precision` must then follow from the most points that the day may reach.
+- **A rise of the caps** needs no state. The account stays in the day's first points, and later charges are divided ([rising-caps.md](rising-caps.md)).
 - **The watch list's points are reserved** by being another account. An event that counts only there has an effect, and its id is remembered as a sampled refusal's is. A resend is then not offered to it again.
 - **Two keys of one event** may collide. The judge must then add the first to the second's history, or the audit would charge more than it did.
 

@@ -115,7 +115,7 @@ public record Calibration(
         return new Calibration(parameters, levelShares, z, anchorZ, scales, floors, preferredKeys, newRises);
     }
 
-    /** The rises at which a key gets a new tree: all of them, unless it has points of its own, stands alone, or measures activity or delays. */
+    /** The rises at which a key gets a new tree: all of them, unless it has points of its own or measures activity or delays. */
     public List<Rise> risesOf(int keyIndex) {
         boolean follows = !rises.isEmpty()
                 && (Tallies.isTally(keyIndex)
@@ -129,7 +129,7 @@ public record Calibration(
         int factor = Rise.factorAt(rises, minute);
         return factor == 1
                 ? parameters.capsOf(keyIndex)
-                : parameters.keys().get(keyIndex).capsBeside(parameters.caps(), factor);
+                : parameters.keys().get(keyIndex).caps().beside(parameters.caps().risen(factor));
     }
 
     /** Whether the main key's caps are, or have risen to be, those of heavy listeners. */

@@ -1,4 +1,5 @@
 package hushcount.privacy;
+import java.util.Objects;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -119,16 +120,23 @@ public final class CapChooser {
 
     /** At least the sampler's error of any caps that could have been chosen for a day of self-set caps. */
     static SamplerError largestSamplerError(Parameters day) {
-        SamplerError ofMost = Budget.of(withMostPoints(day)).samplerError();
-        if (!day.versions().capsCanRise()) {
-            return ofMost;
-        }
-        // Caps that may rise also pay for as many keys at their first scale, where a key's error can be the larger.
+        // These caps span the scales of all others, and have the most keys. A budget that is too small for them has so much
+        // noise that a key's error only grows with the points.
         int factor = Rise.FACTORS.getLast();
-        Caps caps = day.caps().withoutRises();
-        return day.tryCaps(new Caps(MOST_POINTS / factor, caps.perKey(), 0, caps.repeats(), caps.selfSetting()))
-                .map(first -> Budget.of(first).samplerError().times(factor).plus(ofMost))
-                .orElse(ofMost);
+        Parameters widest = day.tryCaps(rising(day.caps(), MOST_POINTS / factor, factor))
+                .filter(_ -> day.versions().capsCanRise())
+                .orElseGet(() -> withMostPoints(day));
+        return Budget.of(widest).samplerError();
+    }
+
+    /** Self-set caps with at least so many points, which may rise by up to this factor. */
+    private static Caps rising(Caps caps, int leastPoints, int factor) {
+        return new Caps(
+                Math.ceilDiv(leastPoints, Rise.POINTS_DIVISOR) * Rise.POINTS_DIVISOR,
+                caps.perKey(),
+                0,
+                caps.repeats(),
+                Objects.requireNonNull(caps.selfSetting()).with(new Fitting(false, factor)));
     }
 
     /** A day of self-set caps with at least as many points as could have been chosen for it. */
@@ -192,13 +200,9 @@ public final class CapChooser {
 
     /** The day with caps that may rise as far as its budget can cheaply allow for. */
     private Parameters mayRise(Parameters day) {
-        Caps caps = day.caps();
-        int points = Math.ceilDiv(caps.points(), Rise.POINTS_DIVISOR) * Rise.POINTS_DIVISOR;
         return Rise.FACTORS.reversed().stream()
-                .filter(factor ->
-                        points * factor <= MOST_POINTS && day.versions().capsCanRise())
-                .map(factor ->
-                        new Caps(points, caps.perKey(), 0, caps.repeats(), given.with(new Fitting(false, factor))))
+                .map(factor -> rising(day.caps(), day.caps().points(), factor))
+                .filter(caps -> caps.points() * caps.largestRise() <= MOST_POINTS && day.versions().capsCanRise())
                 .flatMap(rising -> day.tryCaps(rising).stream())
                 .filter(rising -> Budget.of(rising).samplerError().cost(day.epsilon(), day.delta())
                         <= MOST_EPSILON_FOR_RISES * day.epsilon())

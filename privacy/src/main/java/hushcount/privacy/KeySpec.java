@@ -64,12 +64,4 @@ public record KeySpec(List<String> fields, double share, RollupCaps caps, Rollup
     int shareUnits() {
         return (int) Math.round(share * UNITS);
     }
-
-    /** Its caps once the main key's have risen by a factor. One that stands alone has a single tree all day, so its caps stay. */
-    Caps capsBeside(Caps main, int factor) {
-        if (standsAlone()) {
-            return caps.beside(main.withoutRises());
-        }
-        return caps.beside(factor == 1 ? main : main.risen(factor));
-    }
 }

@@ -144,7 +144,7 @@ public record Parameters(
 
     /** The caps of the main key or of a rollup. */
     public Caps capsOf(int keyIndex) {
-        return keyIndex == 0 ? caps : keys.get(keyIndex).capsBeside(caps, 1);
+        return keyIndex == 0 ? caps : keys.get(keyIndex).caps().beside(caps);
     }
 
     /** The most keys of all kinds that one listener can add to in a day, since each costs at least a point. */

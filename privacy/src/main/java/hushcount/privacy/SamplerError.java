@@ -32,10 +32,6 @@ public record SamplerError(double sum, double sumOfSquares) {
         return new SamplerError(sum + other.sum, sumOfSquares + other.sumOfSquares);
     }
 
-    SamplerError times(int copies) {
-        return new SamplerError(copies * sum, copies * sumOfSquares);
-    }
-
     /** What the error adds to epsilon, within a guarantee of at most this epsilon and delta. */
     double cost(double epsilon, double delta) {
         double logOdds = epsilon + StrictMath.log(2 / (HALF_OF_SHARE * delta));

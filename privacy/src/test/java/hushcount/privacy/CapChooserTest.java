@@ -160,7 +160,7 @@ class CapChooserTest {
         Caps first = CapChooser.choose(hinted, null, Memory.UNLIMITED).caps();
         Activity heavier = published(demands(12_000), 10, 0);
 
-        assertThat(first.points()).isBetween(6000, 15_000);
+        assertThat(first.points()).isBetween(15_000, 24_000);
         assertThat(CapChooser.choose(hinted, new Yesterday(Caps.DEFAULT, heavier, true), Memory.UNLIMITED)
                         .caps())
                 .isEqualTo(first);

@@ -118,13 +118,10 @@ class RiseTest {
     @Test
     void aRollupWithItsOwnPointsOrItsOwnTreeKeepsItsPointsAndItsNoise() {
         assertKeeps(10, new KeySpec(List.of("track"), 0.2, new RollupCaps(10, null, null)));
-        assertKeeps(
-                240,
-                new KeySpec(
-                        List.of("track"),
-                        0.2,
-                        RollupCaps.NONE,
-                        new RollupRule(List.of(), Map.of(), Publishing.HOURLY)));
+        RollupRule hourly = new RollupRule(List.of(), Map.of(), Publishing.HOURLY);
+        assertKeeps(20, new KeySpec(List.of("track"), 0.2, new RollupCaps(20, 2, null), hourly));
+        // Its tree has no noise for a rise, so it must never take the day's points.
+        assertThatIllegalArgumentException().isThrownBy(() -> new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, hourly));
     }
 
     private static void assertKeeps(int points, KeySpec own) {

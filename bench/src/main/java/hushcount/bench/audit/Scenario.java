@@ -25,8 +25,8 @@ enum Scenario {
     SELF_SET(Parameters.DEFAULT, 0),
     /** All keys are preferred, so the target can reach the points that are kept back. */
     PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
-    /** The caps rise fourfold, and the target spends all its points just after that. */
-    RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 4)))), 8),
+    /** The caps double at minute 8, and the target spends all its points after that. */
+    RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 2)))), 16),
     /** Every counted event fills its key, so the target fills all six tiers of the tallies, which have half of the budget. */
     FILLING(Parameters.DEFAULT.withCaps(new Caps(60, 1, 0)).withEstimation(new Estimation(0.5, List.of())), 0),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
@@ -68,7 +68,7 @@ enum Scenario {
     Calibration calibration() {
         int factor = parameters.caps().largestRise();
         return Calibration.of(parameters)
-                .withRises(factor == 1 ? List.of() : List.of(new Rise(minutes[minutes.length - 1], factor)))
+                .withRises(factor == 1 ? List.of() : List.of(new Rise(minutes[0] / 2, factor)))
                 .preferring(new PreferredKeys(Base64.getEncoder().encodeToString(new byte[] {-1})));
     }
 

@@ -1,4 +1,5 @@
 package hushcount.server.ledger;
+import java.util.Objects;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -61,13 +62,17 @@ final class Leads implements AutoCloseable {
 
     void follow(View view) {
         List<DayRules> before = openDays;
-        openDays = view.schedule().days().stream()
-                .filter(day -> !day.closed())
-                .map(day -> DayRules.of(day, view.schedule()))
-                .toList();
+        openDays = openDaysOf(view);
         if (!openDays.equals(before)) {
             wake();
         }
+    }
+
+    private static List<DayRules> openDaysOf(View view) {
+        return view.schedule().days().stream()
+                .filter(day -> !day.closed())
+                .map(day -> DayRules.of(day, view.schedule()))
+                .toList();
     }
 
     /** The part of leading that may wait: checks whether each copy may log, and moves its members and its lead. */
@@ -134,7 +139,9 @@ final class Leads implements AutoCloseable {
                     ? new Proposer.Orders(time.getAsLong(), disputed, disputedLater, 0, openDays, 0)
                     : null;
         }
+        // A test clock's time comes from the newest view, and must not overtake a rise of the caps that was ordered before it.
+        List<DayRules> days = clock.flows() ? openDays : openDaysOf(Objects.requireNonNullElse(cluster.current(), view));
         return new Proposer.Orders(
-                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), openDays, copy.shard.splitChild());
+                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), days, copy.shard.splitChild());
     }
 }

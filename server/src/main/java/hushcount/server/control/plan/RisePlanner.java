@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class RisePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(RisePlanner.class);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+    private static final int MOST_FAILED_WAITS = 3;
 
     /** @param whole whether all of the chooser's keys were asked for, and not just the number of listeners */
     private record Reading(int release, boolean whole, CompletableFuture<RiseChooser.Published> values) {}
@@ -80,6 +81,7 @@ public final class RisePlanner {
     public Optional<ControllerState> awaitNext(ControllerState state) throws InterruptedException {
         Optional<ControllerState> ordered = next(state);
         Publication newest = state.progress().published();
+        int failures = 0;
         while (ordered.isEmpty() && (reading != null || (newest != null && newest.minute() != newestRead))) {
             try {
                 if (reading != null) {
@@ -87,6 +89,7 @@ public final class RisePlanner {
                 }
             } catch (ExecutionException | TimeoutException unreadable) {
                 reading = null;
+                newestRead = ++failures < MOST_FAILED_WAITS ? -1 : newestRead;
             }
             ordered = next(state);
         }

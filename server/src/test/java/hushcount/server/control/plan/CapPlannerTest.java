@@ -1,4 +1,5 @@
 package hushcount.server.control.plan;
+import hushcount.privacy.Caps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,7 +103,7 @@ class CapPlannerTest {
     void nearMidnightWithheldReleasesHoldUpThePlanForSecondsOnly() {
         nowMillis = HURRIED_MILLIS;
         assertThat(afterSeconds(0)).isEmpty();
-        assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+        assertThat(afterSeconds(11).map(day -> day.caps().fixed())).contains(Caps.DEFAULT.fixed());
     }
 
     @Test
@@ -121,7 +122,7 @@ class CapPlannerTest {
         publish(Activity.MINUTE + 1);
         assertThat(afterSeconds(0)).isEmpty();
         publish(1);
-        assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+        assertThat(afterSeconds(11).map(day -> day.caps().fixed())).contains(Caps.DEFAULT.fixed());
     }
 
     @Test
