@@ -214,7 +214,12 @@ public final class CapRule {
         // Pacing is strictest with an event of the day's first minute.
         return chance(listener, 0) < 1
                 ? 0
-                : asked(listener, KeySpec.UNITS, minute) + periodAt(minute).discounted(KeySpec.UNITS);
+                : asked(listener, KeySpec.UNITS, minute) + leastCharge(minute);
+    }
+
+    /** What a first play is charged in this minute, in thousandths of the day's first points. */
+    long leastCharge(int minute) {
+        return periodAt(minute).discounted(KeySpec.UNITS);
     }
 
     /** A key's state after an event that fits. Never 0. */

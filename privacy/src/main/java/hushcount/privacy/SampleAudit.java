@@ -28,9 +28,6 @@ public final class SampleAudit {
     private final TallyRule[] tallyRules;
     private final TallyRule[][] tallyRulesByPeriod;
     private final List<Rise> rises;
-    /** A slot may be older than a rise, so this allows for any. {@link CapAudit} checks each charge by its minute. */
-    private final int leastCharge;
-
     private final boolean measuresDelays;
 
     public SampleAudit(Calibration calibration) {
@@ -42,16 +39,15 @@ public final class SampleAudit {
                 TallyRule.byPeriod(calibration, parameters.estimation().enabled() ? rules.length : 0);
         tallyRules = tallyRulesByPeriod[0];
         rises = calibration.rises();
-        leastCharge = KeySpec.UNITS / parameters.caps().largestRise();
         measuresDelays = parameters.versions().measuresDelays();
     }
 
     /** One key index's part of an event's samples, or {@link #IMPOSSIBLE}. The parts are joined with a bitwise or. */
-    public int samplesBetween(int keyIndex, long before, long after, boolean counted, long listenerHash) {
+    public int samplesBetween(int keyIndex, long before, long after, boolean counted, int minute, long listenerHash) {
         long spent = CapRule.spent(after);
         long charge = spent - CapRule.spent(before);
         int tallied = CapRule.tallied(after) - CapRule.tallied(before);
-        boolean isChargeRight = counted ? charge >= leastCharge && rules[keyIndex].affords(spent) : charge == 0;
+        boolean isChargeRight = counted ? charge >= rules[keyIndex].leastCharge(minute) && rules[keyIndex].affords(spent) : charge == 0;
         if (!isChargeRight || tallied < 0 || tallied > 1) {
             return IMPOSSIBLE;
         }

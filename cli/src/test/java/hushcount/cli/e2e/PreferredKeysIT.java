@@ -66,7 +66,7 @@ class PreferredKeysIT {
             cluster.nodes().forEach(LocalNode::start);
             cluster.awaitSettled();
             cluster.setClock(MIDNIGHT);
-            Stream<String> others = IntStream.range(0, 99).mapToObj(track -> "other" + track);
+            Stream<String> others = IntStream.range(0, 299).mapToObj(track -> "other" + track);
             send(
                     cluster,
                     plays(MIDNIGHT, Stream.concat(others, Stream.of("hit")).toList()));

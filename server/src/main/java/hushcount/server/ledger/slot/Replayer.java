@@ -94,7 +94,7 @@ final class Replayer {
                 plays[keyIndex] = effects.play(effect, keyIndex);
                 capStates[keyIndex] = effects.capState(effect, keyIndex);
             }
-            int samples = slot.apply(found, hash, tag, plays, capStates);
+            int samples = slot.apply(slot.sampleAudit, found, hash, tag, plays, capStates);
             slot.hasWrongSamples |= samples != effects.samples(effect);
         }
     }

@@ -22,7 +22,9 @@ public final class Slot implements AutoCloseable {
     boolean hasWrongSamples;
 
     private final Calibration calibration;
-    private final SampleAudit sampleAudit;
+    /** For replayed effects. A leader's slot may outlast a rise of the caps that this does not know, but is never repacked. */
+    final SampleAudit sampleAudit;
+
     private final HashRange range;
     private @Nullable Region region;
     private boolean onlyIds;
@@ -141,19 +143,19 @@ public final class Slot implements AutoCloseable {
      * @param plays by key index, as {@code capStates} is
      * @return the event's {@linkplain SampleAudit samples}
      */
-    int apply(int found, long hash, int tag, long[] plays, long[] capStates) {
+    int apply(SampleAudit audit, int found, long hash, int tag, long[] plays, long[] capStates) {
         Region open = region();
         int listener = found == Listeners.ABSENT ? Listeners.add(open, hash, tag, plays) : found;
         open.makeRoomForPlays(plays.length);
         // The main key stands apart, since most days have no other, and setting up a loop costs as much as its body.
-        int samples = applyKey(open, listener, hash, 0, plays[0], capStates[0]);
+        int samples = applyKey(audit, open, listener, hash, 0, plays[0], capStates[0]);
         for (int rollup = 1; rollup < plays.length; rollup++) {
-            samples |= applyKey(open, listener, hash, rollup, plays[rollup], capStates[rollup]);
+            samples |= applyKey(audit, open, listener, hash, rollup, plays[rollup], capStates[rollup]);
         }
         return samples;
     }
 
-    private int applyKey(Region open, int listener, long hash, int keyIndex, long play, long capState) {
+    private int applyKey(SampleAudit audit, Region open, int listener, long hash, int keyIndex, long play, long capState) {
         long head = open.head(listener);
         long account = Head.account(head, keyIndex);
         long before = Head.capState(account);
@@ -165,7 +167,7 @@ public final class Slot implements AutoCloseable {
             Head.notePlay(account, Play.minute(play));
             RecentPlays.append(open, listener, Head.fingerprinted(head, open.keys, keyIndex, play));
         }
-        return sampleAudit.samplesBetween(keyIndex, before, capState, Play.isCounted(play), hash);
+        return audit.samplesBetween(keyIndex, before, capState, Play.isCounted(play), Play.minute(play), hash);
     }
 
     /** Indexes the replayed plays now, so that the judging thread need not before its first verdict. */

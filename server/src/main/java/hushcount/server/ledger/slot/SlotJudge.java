@@ -1,4 +1,5 @@
 package hushcount.server.ledger.slot;
+import hushcount.privacy.SampleAudit;
 
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
@@ -21,6 +22,7 @@ public final class SlotJudge {
     public static final int CAPACITY = 256;
 
     private final Admission admission;
+    private final SampleAudit sampleAudit;
     private final Precision[] precisions;
     private final Prefetcher prefetcher;
     private final int effectBytes;
@@ -34,6 +36,7 @@ public final class SlotJudge {
 
     public SlotJudge(Calibration calibration) {
         admission = new Admission(calibration);
+        sampleAudit = new SampleAudit(calibration);
         precisions = Precision.of(calibration.parameters());
         prefetcher = new Prefetcher(precisions);
         effectBytes = EffectLayout.of(calibration).size();
@@ -253,7 +256,7 @@ public final class SlotJudge {
             LittleEndian.putLong(bytes, keyAt + Effects.CAP_STATE_IN_KEY, admission.capStates[keyIndex]);
         }
         slot.rememberId(hash, id);
-        int samples = slot.apply(listener, hash, tag, plays, admission.capStates);
+        int samples = slot.apply(sampleAudit, listener, hash, tag, plays, admission.capStates);
         bytes[at + Effects.SAMPLES] = (byte) samples;
         bytes[at + Effects.SAMPLES + 1] = (byte) (samples >>> Byte.SIZE);
     }
