@@ -458,3 +458,15 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `FullMemoryTest` | `FullNodesTest` has its moves, for full disks and for counters. `LeadPlannerTest` has a short node giving up leads and getting them back. |
 | `MaintenanceTest`, one case; `SourcesTest` | The same waits and ranking, without a storing copy |
 | `CapPlannerTest.theCapsAreWhatTheNodesConfiguredMemoryHolds` | Listeners are in memory once, at the size of a slot |
+
+## A first day of 240 unpaced points
+
+These tests pinned the former first day, which had 120 paced points that never rose.
+
+| Test | Now |
+|---|---|
+| `SelfSetCapsIT`, the replay | It asked that 4% of the first evening count, and 30% of the second. It now asks that nobody be thinned until the points are gone, and that all of the second evening count. |
+| `SelfSetCapsIT`, the cluster; `PreferredKeysIT` | 900 and 300 plays a listener in place of 600 and 100, since twice the points must still refuse much |
+| `AdviceTest.selfSetCapsAreShown…` | A heavy first day refuses 5 to 35% of the events, not over 85%. Caps that fall from above settle higher, so later days may refuse as little as 2%, not 5%. |
+| `CapChooserTest` and `CapPlannerTest`, two cases each | Caps that stay are compared by their limits, since a day's caps now also say whether they are paced |
+| `CapChooserTest.aHintServes…` | A hint of 3,000 events gives 15,000 to 24,000 points, not 6,000 to 15,000 |

@@ -119,7 +119,7 @@ class RiseTest {
     void aRollupWithItsOwnPointsOrItsOwnTreeKeepsItsPointsAndItsNoise() {
         assertKeeps(10, new KeySpec(List.of("track"), 0.2, new RollupCaps(10, null, null)));
         RollupRule hourly = new RollupRule(List.of(), Map.of(), Publishing.HOURLY);
-        assertKeeps(20, new KeySpec(List.of("track"), 0.2, new RollupCaps(20, 2, null), hourly));
+        assertKeeps(20, new KeySpec(List.of("track"), 0.2, new RollupCaps(20, 2, Repeats.SQUARED), hourly));
         // Its tree has no noise for a rise, so it must never take the day's points.
         assertThatIllegalArgumentException().isThrownBy(() -> new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, hourly));
     }

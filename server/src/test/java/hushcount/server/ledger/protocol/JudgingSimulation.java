@@ -107,6 +107,10 @@ class JudgingSimulation implements AutoCloseable {
         }
     }
 
+    void letCapsRise() {
+        workload.capsRise = true;
+    }
+
     /** Ends the faults. The leader must then answer again, and once all is sealed, the rows must be the reference's. */
     void finish() throws IOException {
         settle();
@@ -287,7 +291,7 @@ class JudgingSimulation implements AutoCloseable {
         };
         waiting++;
         List<DayRules> news = workload.rules().stream()
-                .filter(rules -> to.committed.standing().rulesOf(rules.day()).isEmpty())
+                .filter(rules -> to.committed.standing().lacks(rules))
                 .toList();
         var request = new Request(news, timeMillis, splitChild, random.nextLong(), batches, reply);
         Judging present = to.judging;

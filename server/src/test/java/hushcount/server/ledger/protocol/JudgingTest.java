@@ -1,4 +1,5 @@
 package hushcount.server.ledger.protocol;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +38,17 @@ class JudgingTest {
             Directories.deleteTree(directory);
         }
         assertThat(seen).isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.INVALID)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void agreesWithTheReferenceAndPassesTheAuditWhileTheCapsRise(int seed) throws IOException {
+        try (var simulation = new JudgingSimulation(directory, seed)) {
+            simulation.letCapsRise();
+            simulation.run(2_000, 50);
+            simulation.finish();
+            assertThat(simulation.verdictsSeen()).contains(Verdict.COUNTED, Verdict.CAPPED_POINTS);
+        }
     }
 
     /** The same run is repeated, with the fault one step later each time. {@code -Dsweep=500} goes further. */

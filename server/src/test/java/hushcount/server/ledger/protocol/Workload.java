@@ -1,4 +1,6 @@
 package hushcount.server.ledger.protocol;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Fitting;
 
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.FIELDS;
@@ -53,6 +55,13 @@ final class Workload {
                             .toList())))
             .toList();
 
+    /** Each is ordered a minute ahead. The clock jumps, so many come too late. */
+    private static final List<Rise> RISES = List.of(new Rise(3, 2), new Rise(40, 4), new Rise(1430, 5), new Rise(1435, 10));
+
+    private static final Calibration MAY_RISE = Calibration.of(PLANS.get(2).parameters()
+            .withCaps(new Caps(24, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 250)))));
+
+    boolean capsRise;
     long timeMillis = Minutes.startMillis(Minutes.lastOf(DAY) - 15);
 
     private final RandomGenerator random;
@@ -81,8 +90,15 @@ final class Workload {
         int today = Minutes.day(Minutes.of(timeMillis));
         return IntStream.of(today, today + 1)
                 .mapToObj(day -> new DayRules(
-                        day, PLANS.get((firstPlan + day) % PLANS.size()), LATENESS_MILLIS, EARLINESS_MILLIS))
+                        day, planOf(day), LATENESS_MILLIS, EARLINESS_MILLIS))
                 .toList();
+    }
+
+    private Calibration planOf(int day) {
+        int nextMinute = Minutes.of(timeMillis) + 1 - Minutes.firstOf(day);
+        return capsRise
+                ? MAY_RISE.withRises(RISES.subList(0, Rise.periodAt(RISES, nextMinute)))
+                : PLANS.get((firstPlan + day) % PLANS.size());
     }
 
     /** Now and then it is that of a try which was held up. */

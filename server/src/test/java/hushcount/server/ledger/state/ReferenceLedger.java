@@ -56,7 +56,7 @@ public final class ReferenceLedger {
     }
 
     public void advance(List<DayRules> news, long timeMillis) {
-        news.forEach(day -> rules.putIfAbsent(day.day(), day));
+        news.forEach(day -> rules.merge(day.day(), day, (known, _) -> known.following(day, Minutes.of(time))));
         time = Math.max(time, timeMillis);
         DayRules today = rules.get(Minutes.day(Minutes.of(time)));
         if (today != null) {
