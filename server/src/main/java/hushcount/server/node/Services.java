@@ -127,6 +127,7 @@ public final class Services implements AutoCloseable {
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
+            ledger.watchCounters(counter::behindFor);
             controller = running.keep(new ControllerService(
                     env,
                     new Founding(genesis, permit, authority, env),
@@ -184,6 +185,7 @@ public final class Services implements AutoCloseable {
                 clockOffset(),
                 ledger.memory(),
                 ledger.room(),
+                ledger.backlogs(),
                 soundSharedFiles(),
                 new NodeReport.ControllerCopy(
                         controller.ready(), controller.trouble().orElse(null)),
