@@ -131,7 +131,7 @@ class RiseTest {
         int onRollup = 0;
         for (int play = 0; play < 300; play++) {
             Arrays.fill(admission.keyStates, 0);
-            onRollup += new Additions().offer(admission, 100, play, 0) >>> 1;
+            onRollup += (new Additions().offer(admission, 100, play, 0) | admission.countOn(admission.standingAlone, 100, play)) >>> 1;
         }
         assertThat(onRollup).isEqualTo(points);
         assertThat(risen.stddev(1, 100)).isEqualTo(frozen.stddev(1, 100));

@@ -1,4 +1,5 @@
 package hushcount.bench.audit;
+import java.util.List;
 
 import hushcount.privacy.Accountant;
 import hushcount.privacy.Calibration;
@@ -37,6 +38,11 @@ final class Audit {
     }
 
     Attack attack(Bug bug) {
+        if (bug == Bug.RISE_WITHOUT_NOISE) {
+            // Analysts are told only of the rises that the counter has carried out.
+            Calibration shown = calibration.withRises(List.of());
+            return new Attack(new Game(scenario, calibration, bug), shown, new Covariance(shown));
+        }
         Calibration stated = bug.stated(calibration);
         return new Attack(new Game(scenario, stated, bug), stated, covariance);
     }

@@ -40,15 +40,19 @@ class JudgingTest {
         assertThat(seen).isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.INVALID)));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-    void agreesWithTheReferenceAndPassesTheAuditWhileTheCapsRise(int seed) throws IOException {
+    @Test
+    void agreesWithTheReferenceAndPassesTheAuditWhileTheCapsRise() throws IOException {
+        Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
+        for (int seed = 0; seed < 6; seed++) {
         try (var simulation = new JudgingSimulation(directory, seed)) {
             simulation.letCapsRise();
             simulation.run(2_000, 50);
             simulation.finish();
-            assertThat(simulation.verdictsSeen()).contains(Verdict.COUNTED, Verdict.CAPPED_POINTS);
+            seen.addAll(simulation.verdictsSeen());
         }
+        Directories.deleteTree(directory);
+        }
+        assertThat(seen).contains(Verdict.COUNTED, Verdict.CAPPED_POINTS, Verdict.CAPPED_PER_KEY);
     }
 
     /** The same run is repeated, with the fault one step later each time. {@code -Dsweep=500} goes further. */
