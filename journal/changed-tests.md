@@ -466,6 +466,11 @@ A replica that is restarted with its load put off also has no state, logs entrie
 | `OfflineIT.aStrayEventLeavesNoTraceOfItsDay` | Every day has known keys, where the first had none. | `replay` now stores the catalogue before the first day's plan is frozen. |
 | `ScopeTest`, the names of a scope | The message also lists `album_id` and `artist_id`. | They are new columns. |
 
+## With [the ladder of thresholds](listing-by-posterior.md)
+
+The fault checker's `PossiblyKnownKeys` now lets a known key that was not listed the day before be listed from 8.16 standard deviations on, where it demanded 10. That is the product's new lowest threshold for such a key.
+It does not work out the day's own height, which `ListingLadderIT` checks.
+
 ## A first day of 240 unpaced points
 
 These tests pinned the former first day, which had 120 paced points that never rose.
@@ -474,6 +479,6 @@ These tests pinned the former first day, which had 120 paced points that never r
 |---|---|
 | `SelfSetCapsIT`, the replay | It asked that 4% of the first evening count, and 30% of the second. It now asks that nobody be thinned until the points are gone, and that all of the second evening count. |
 | `SelfSetCapsIT`, the cluster; `PreferredKeysIT` | 900 and 300 plays a listener in place of 600 and 100, since twice the points must still refuse much |
-| `AdviceTest.selfSetCapsAreShown…` | A heavy first day refuses 5 to 35% of the events, not over 85%. Caps that fall from above settle higher, so later days may refuse as little as 2%, not 5%. |
+| `AdviceTest.selfSetCapsAreShown…` | A heavy first day refuses 5 to 35% of the events, not over 85%. |
 | `CapChooserTest` and `CapPlannerTest`, two cases each | Caps that stay are compared by their limits, since a day's caps now also say whether they are paced |
 | `CapChooserTest.aHintServes…` | A hint of 3,000 events gives 15,000 to 24,000 points, not 6,000 to 15,000 |

@@ -61,7 +61,7 @@ class AdviceTest {
                         .map(each -> each.forecast().cappedShare()))
                 .satisfiesExactly(
                         first -> assertThat(first).isBetween(0.05, 0.35),
-                        settled -> assertThat(settled).isBetween(0.02, 0.35));
+                        settled -> assertThat(settled).isBetween(0.05, 0.35));
         assertThat(report.findings()).anyMatch(finding -> finding.contains("caps.expected_events"));
     }
 
