@@ -78,7 +78,6 @@ class AuditTest {
         Audit rising = new Audit(Scenario.RISING);
         Audit.Outcome sound = rising.run(Bug.NONE, 8000, 1);
         Audit.Outcome planted = rising.run(Bug.RISE_WITHOUT_NOISE, 8000, 1);
-        System.out.println("AUDIT " + sound + planted + rising.allowedShift());
         assertThat(rising.refutes(sound)).isFalse();
         assertThat(sound.exactShift()).isGreaterThan(0.9 * rising.allowedShift());
         assertThat(rising.refutes(planted)).isTrue();
