@@ -124,6 +124,7 @@ public final class JudgingOnceBenchmark implements Callable<Integer>, Request.Re
                         new ThreeCopies(genesis, origin, folder, !leaderOnly, _ -> Optional.ofNullable(catalogue))) {
             var losses = new Losses(calibration, sample);
             play(day, calibration, copies, losses, folder.resolve("leader"));
+            copies.audit(DAY);
             // The comparison knows only plain rollups.
             figures(day, copies)
                     .put(

@@ -5,7 +5,6 @@ import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.AuditException;
-import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.HashMap;
@@ -124,9 +123,7 @@ final class AuditRounds {
             HashRange range = next.get().range();
             Long generation = next.get().generation();
             if (hasEnded || generation.equals(day.generations.get(range))) {
-                try (Slot slot = reading.open(number, range)) {
-                    slot.repack(range, 0).close();
-                }
+                reading.audit(number, range);
             } else {
                 withNewEffects.add(number);
             }

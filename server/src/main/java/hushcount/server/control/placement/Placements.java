@@ -62,11 +62,6 @@ public final class Placements {
         return placements;
     }
 
-    /** The share of all listeners that a shard owns. */
-    static double weight(LedgerShard shard) {
-        return ((shard.range().last() - shard.range().first()) >>> 1) / 0x1p63;
-    }
-
     /** The nodes that have a copy of anything, or are getting one. */
     public static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
         return Stream.of(ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
