@@ -66,7 +66,7 @@ One minute's evidence is too little for a step that multiplies the noise by ten 
 | 3: 8, then 8: 100 | 47.5 (58) | 26.5 (71) |
 
 Extrapolating the demand's growth cannot tell the services apart. For the first hour a seen listener's mean demand grows almost linearly on `fans` too, because everyone who
-has been seen is in a session. Only its level differs: after 8 minutes it is about 7 points there, and 38 on `tidewell-fans`. So the chooser sets aside one sitting, about 1.6 times that of `fans`,
+has been seen is in a session. Only its level differs: after 8 minutes it is about 7 points there, and 38 on `tidewell-fans`, at 31 per key. So the chooser sets aside one generous sitting,
 and extrapolates the rest.
 
 Holding back most points in the day's first minutes would help a replay that starts at midnight, but not a cluster whose producers start at noon. It was not built.

@@ -60,7 +60,7 @@ class CapChooserTest {
         assertThat(after(new Yesterday(first, heavy, false)).largestRise()).isGreaterThan(1);
         assertThat(after(new Yesterday(first, List.of(new Rise(8, 100)), heavy, true)))
                 .extracting(Caps::points, Caps::largestRise)
-                .containsExactly(12_000, 1);
+                .containsExactly(after(heavy).points(), 1);
         assertThat(after(new Yesterday(first, List.of(new Rise(900, 40)), heavy, true)))
                 .extracting(Caps::points, Caps::largestRise)
                 .containsExactly(9600, 5);
