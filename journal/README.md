@@ -8,6 +8,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Part | File | Records |
 |---|---|---|
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
+| | [salts.md](salts.md) | Fresh noise after an unseen rollback, without a salt for each election |
 | | [listing-by-posterior.md](listing-by-posterior.md) | How low known keys' thresholds stand, and how near the filter is to the best one |
 | | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |
 | | [delayed-periods.md](delayed-periods.md) | Telling a late feed from a rise, within the budget |
@@ -65,6 +66,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
 | | [fault-checker.md](fault-checker.md) | Judging the promises from outside, and planted bugs |
 | | [late-first-tries.md](late-first-tries.md) | A refused event that was counted, and the fence that makes refusals final |
+| | [placing-leads.md](placing-leads.md) | Copies by disk, leads by memory and load, and waiting for a silent zone |
+| | [sizing.md](sizing.md) | What `plan` and self-set caps take a listener to need |
 | | [full-memory.md](full-memory.md) | A copy that only stores, moves by memory, and what a node says without a controller |
 | | [simulation.md](simulation.md) | Running whole nodes from a seed, and what that found |
 | | [whole-day.md](whole-day.md) | Checking runs on machines that share no files, and what a full day asks of one node |

@@ -5,6 +5,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Fence;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.server.ledger.state.Standing;
@@ -16,7 +17,6 @@ import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +140,7 @@ public final class Committed {
         Standing before = standing;
         standing = advance.from(before);
         int child = standing.children().equals(before.children()) ? 0 : advance.splitChild();
-        outflow.advance(before, standing, child, OptionalLong.of(advance.tag()));
+        outflow.advance(before, standing, child, Entry.NO_SALT);
         if (child == 0) {
             return null;
         }
