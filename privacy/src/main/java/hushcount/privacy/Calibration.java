@@ -129,7 +129,11 @@ public record Calibration(
         int factor = Rise.factorAt(rises, minute);
         return factor == 1
                 ? parameters.capsOf(keyIndex)
-                : parameters.keys().get(keyIndex).caps().beside(parameters.caps().risen(factor));
+                : parameters
+                        .keys()
+                        .get(keyIndex)
+                        .caps()
+                        .beside(parameters.caps().risen(factor));
     }
 
     /** Whether the main key's caps are, or have risen to be, those of heavy listeners. */

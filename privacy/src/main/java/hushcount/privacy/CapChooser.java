@@ -1,9 +1,9 @@
 package hushcount.privacy;
-import java.util.Objects;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +120,8 @@ public final class CapChooser {
 
     /** At least the sampler's error of any caps that could have been chosen for a day of self-set caps. */
     static SamplerError largestSamplerError(Parameters day) {
-        // These caps span the scales of all others, and have the most keys. A budget that is too small for them has so much
+        // These caps span the scales of all others, and have the most keys. A budget that is too small for them has so
+        // much
         // noise that a key's error only grows with the points.
         int factor = Rise.FACTORS.getLast();
         Parameters widest = day.tryCaps(rising(day.caps(), MOST_POINTS / factor, factor))
@@ -203,7 +204,8 @@ public final class CapChooser {
     private Parameters mayRise(Parameters day) {
         return Rise.FACTORS.reversed().stream()
                 .map(factor -> rising(day.caps(), day.caps().points(), factor))
-                .filter(caps -> caps.points() * caps.largestRise() <= MOST_POINTS && day.versions().capsCanRise())
+                .filter(caps -> caps.points() * caps.largestRise() <= MOST_POINTS
+                        && day.versions().capsCanRise())
                 .flatMap(rising -> day.tryCaps(rising).stream())
                 .filter(rising -> Budget.of(rising).samplerError().cost(day.epsilon(), day.delta())
                         <= MOST_EPSILON_FOR_RISES * day.epsilon())

@@ -212,9 +212,7 @@ public final class CapRule {
             return listener + KeySpec.UNITS;
         }
         // Pacing is strictest with an event of the day's first minute.
-        return chance(listener, 0) < 1
-                ? 0
-                : asked(listener, KeySpec.UNITS, minute) + leastCharge(minute);
+        return chance(listener, 0) < 1 ? 0 : asked(listener, KeySpec.UNITS, minute) + leastCharge(minute);
     }
 
     /** What a first play is charged in this minute, in thousandths of the day's first points. */

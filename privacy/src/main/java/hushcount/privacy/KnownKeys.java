@@ -106,7 +106,10 @@ public final class KnownKeys {
             if (fieldsOf(keyIndex).equals(fields)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                Row row = new Row(KeyCodec.decode(key), count, count / before.scale(index, Rise.periodAt(before.risesOf(index), Activity.MINUTE)));
+                Row row = new Row(
+                        KeyCodec.decode(key),
+                        count,
+                        count / before.scale(index, Rise.periodAt(before.risesOf(index), Activity.MINUTE)));
                 kept.add(row);
                 rowBytes[keyIndex] += row.heapBytes();
                 if (kept.size() > MOST_IN_SET) {

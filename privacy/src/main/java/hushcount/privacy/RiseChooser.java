@@ -121,7 +121,8 @@ public final class RiseChooser {
                 * minutesLeft
                 / day.parameters().caps().points();
         int least = LEAST_STEP * Rise.factorAt(day.rises(), release);
-        // The forecast errs low only at first, so caps that rest on a convincing one need twice the reason to rise again.
+        // The forecast errs low only at first, so caps that rest on a convincing one need twice the reason to rise
+        // again.
         if (wanted < (Rise.factorAt(day.rises(), release) > LARGEST_HASTY_FACTOR ? 2 * least : least)) {
             return Optional.empty();
         }

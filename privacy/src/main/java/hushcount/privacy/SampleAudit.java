@@ -47,7 +47,8 @@ public final class SampleAudit {
         long spent = CapRule.spent(after);
         long charge = spent - CapRule.spent(before);
         int tallied = CapRule.tallied(after) - CapRule.tallied(before);
-        boolean isChargeRight = counted ? charge >= rules[keyIndex].leastCharge(minute) && rules[keyIndex].affords(spent) : charge == 0;
+        boolean isChargeRight =
+                counted ? charge >= rules[keyIndex].leastCharge(minute) && rules[keyIndex].affords(spent) : charge == 0;
         if (!isChargeRight || tallied < 0 || tallied > 1) {
             return IMPOSSIBLE;
         }

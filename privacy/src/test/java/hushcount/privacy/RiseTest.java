@@ -121,7 +121,8 @@ class RiseTest {
         RollupRule hourly = new RollupRule(List.of(), Map.of(), Publishing.HOURLY);
         assertKeeps(20, new KeySpec(List.of("track"), 0.2, new RollupCaps(20, 2, Repeats.SQUARED), hourly));
         // Its tree has no noise for a rise, so it must never take the day's points.
-        assertThatIllegalArgumentException().isThrownBy(() -> new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, hourly));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new KeySpec(List.of("track"), 0.2, RollupCaps.NONE, hourly));
     }
 
     private static void assertKeeps(int points, KeySpec own) {
@@ -131,7 +132,9 @@ class RiseTest {
         int onRollup = 0;
         for (int play = 0; play < 300; play++) {
             Arrays.fill(admission.keyStates, 0);
-            onRollup += (new Additions().offer(admission, 100, play, 0) | admission.countOn(admission.standingAlone, 100, play)) >>> 1;
+            onRollup += (new Additions().offer(admission, 100, play, 0)
+                            | admission.countOn(admission.standingAlone, 100, play))
+                    >>> 1;
         }
         assertThat(onRollup).isEqualTo(points);
         assertThat(risen.stddev(1, 100)).isEqualTo(frozen.stddev(1, 100));

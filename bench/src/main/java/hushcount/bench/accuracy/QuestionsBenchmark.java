@@ -187,7 +187,9 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         List<Forecast> days = RegionByRegion.measure(
                 model.onDay(DAY),
                 regionEvents,
-                List.of(Calibration.of(third), Calibration.of(third.tryRollups(List.of()).orElseThrow())),
+                List.of(
+                        Calibration.of(third),
+                        Calibration.of(third.tryRollups(List.of()).orElseThrow())),
                 seed);
         return new Figures()
                 .put("main_key", DayComparison.describe(days.getFirst(), new Figures()))

@@ -1,10 +1,10 @@
 package hushcount.bench.audit;
-import java.util.List;
 
 import hushcount.privacy.Accountant;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 

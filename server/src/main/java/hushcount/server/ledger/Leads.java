@@ -1,5 +1,4 @@
 package hushcount.server.ledger;
-import java.util.Objects;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -139,8 +139,10 @@ final class Leads implements AutoCloseable {
                     ? new Proposer.Orders(time.getAsLong(), disputed, disputedLater, 0, openDays, 0)
                     : null;
         }
-        // A test clock's time comes from the newest view, and must not overtake a rise of the caps that was ordered before it.
-        List<DayRules> days = clock.flows() ? openDays : openDaysOf(Objects.requireNonNullElse(cluster.current(), view));
+        // A test clock's time comes from the newest view, and must not overtake a rise of the caps that was ordered
+        // before it.
+        List<DayRules> days =
+                clock.flows() ? openDays : openDaysOf(Objects.requireNonNullElse(cluster.current(), view));
         return new Proposer.Orders(
                 time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), days, copy.shard.splitChild());
     }

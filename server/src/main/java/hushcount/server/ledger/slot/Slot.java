@@ -156,7 +156,8 @@ public final class Slot implements AutoCloseable {
         return samples;
     }
 
-    private int applyKey(SampleAudit audit, Region open, int listener, long hash, int keyIndex, long play, long capState) {
+    private int applyKey(
+            SampleAudit audit, Region open, int listener, long hash, int keyIndex, long play, long capState) {
         long head = open.head(listener);
         long account = Head.account(head, keyIndex);
         long before = Head.capState(account);

@@ -1,10 +1,10 @@
 package hushcount.server.ledger.slot;
-import hushcount.privacy.SampleAudit;
 
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.PlayHistory;
+import hushcount.privacy.SampleAudit;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.LittleEndian;

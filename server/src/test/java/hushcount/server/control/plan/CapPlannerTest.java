@@ -1,11 +1,11 @@
 package hushcount.server.control.plan;
-import hushcount.privacy.Caps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
+import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.TallyRule;
 import hushcount.server.admin.AdminRequest;

@@ -1,5 +1,4 @@
 package hushcount.server.ledger.protocol;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,13 +43,13 @@ class JudgingTest {
     void agreesWithTheReferenceAndPassesTheAuditWhileTheCapsRise() throws IOException {
         Set<Verdict> seen = EnumSet.noneOf(Verdict.class);
         for (int seed = 0; seed < 6; seed++) {
-        try (var simulation = new JudgingSimulation(directory, seed)) {
-            simulation.letCapsRise();
-            simulation.run(2_000, 50);
-            simulation.finish();
-            seen.addAll(simulation.verdictsSeen());
-        }
-        Directories.deleteTree(directory);
+            try (var simulation = new JudgingSimulation(directory, seed)) {
+                simulation.letCapsRise();
+                simulation.run(2_000, 50);
+                simulation.finish();
+                seen.addAll(simulation.verdictsSeen());
+            }
+            Directories.deleteTree(directory);
         }
         assertThat(seen).contains(Verdict.COUNTED, Verdict.CAPPED_POINTS, Verdict.CAPPED_PER_KEY);
     }

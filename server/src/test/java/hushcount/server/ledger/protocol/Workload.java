@@ -1,6 +1,4 @@
 package hushcount.server.ledger.protocol;
-import hushcount.privacy.Rise;
-import hushcount.privacy.Fitting;
 
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.FIELDS;
@@ -8,12 +6,14 @@ import static hushcount.server.ledger.Fixtures.FIELDS;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Fitting;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.Rise;
 import hushcount.privacy.RollupCaps;
 import hushcount.privacy.SelfSetting;
 import hushcount.server.ledger.Fixtures.Event;
@@ -56,9 +56,11 @@ final class Workload {
             .toList();
 
     /** Each is ordered a minute ahead. The clock jumps, so many come too late. */
-    private static final List<Rise> RISES = List.of(new Rise(3, 2), new Rise(40, 4), new Rise(1430, 5), new Rise(1435, 10));
+    private static final List<Rise> RISES =
+            List.of(new Rise(3, 2), new Rise(40, 4), new Rise(1430, 5), new Rise(1435, 10));
 
-    private static final Calibration MAY_RISE = Calibration.of(PLANS.get(2).parameters()
+    private static final Calibration MAY_RISE = Calibration.of(PLANS.get(2)
+            .parameters()
             .withCaps(new Caps(24, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 250)))));
 
     boolean capsRise;
@@ -89,8 +91,7 @@ final class Workload {
     List<DayRules> rules() {
         int today = Minutes.day(Minutes.of(timeMillis));
         return IntStream.of(today, today + 1)
-                .mapToObj(day -> new DayRules(
-                        day, planOf(day), LATENESS_MILLIS, EARLINESS_MILLIS))
+                .mapToObj(day -> new DayRules(day, planOf(day), LATENESS_MILLIS, EARLINESS_MILLIS))
                 .toList();
     }
 
