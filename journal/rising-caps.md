@@ -75,3 +75,13 @@ Holding back most points in the day's first minutes would help a replay that sta
 
 In the same region of 3 million, pacing lowers the useful share at 12,000 points from 49.5 to 48.8, and that of `count` from 14.9 to 9.6. At 1,000 points it raises the first from 24.5 to 27.8.
 So a day is paced only if the day before shows that its points refuse over 40% of the demand, which takes a shortage of memory. Pacing is never switched on within a day.
+
+## What is left
+
+- **`tidewell`'s first day misses its aim of 38% with 70% right.** Caps alone cannot close the gap in this benchmark. On seed 1, with at most 400 million events a region, it has 31.3 (67), while
+  16,000 points from midnight have 34.3 (64) unpaced and 33.8 (63) paced. A last step of 50 gives 31.3 (64).
+- Services of 200 to 400 events a listener do not rise, and count 50 to 30% of their first day without a hint. Nothing paces them, so their heavy listeners count little in the evening.
+  The sitting was sized at 31 per key, but a first day's 6 hide much of the demand, so it is more generous than was meant.
+- `playlists` loses 0.7 of a point on its first day, from 20.6, while its right share goes from 79 to 86%. Its median hit is listed after 117 minutes in place of 101, and the one that suffers most after 107 in place of 77.
+- At first the day after a rise kept the guessed points, and `full-rate` rose a third time, to 48,000. Now a whole measured day replaces the guess, and a third rise needs twice the reason.
+- On a first day with a few thousand events or more, `replay` waits for each release before it moves the clock on. What that costs was not timed.
