@@ -494,3 +494,15 @@ It does not work out the day's own height, which `ListingLadderIT` checks.
 | `LedgerServiceTest.anExpiredDaysRowsLeaveTheSnapshot` | One more minute ends after the retention has passed. | No second snapshot can be taken at one entry, so the ledger asks again each minute. The test's clock stood still. |
 | `LedgerServiceTest.capsIdsAndTheChainSurviveASplitAMoveAndARescue` | The first two events may be `duplicate`. | It once saw none `counted`, most likely since its helper resends when the lead moves. The rows must still add up to 2. |
 | `SharedFilesTest.theOnlyCopyOutlivesItsDeletionUnderARunningNode` | The folder is moved away before it is emptied. | The node put the file back in mid-deletion, which failed the deletion. |
+
+## A first day of 240 unpaced points
+
+These tests pinned the former first day, which had 120 paced points that never rose.
+
+| Test | Now |
+|---|---|
+| `SelfSetCapsIT`, the replay | It asked that 4% of the first evening count, and 30% of the second. It now asks that nobody be thinned until the points are gone, and that all of the second evening count. |
+| `SelfSetCapsIT`, the cluster; `PreferredKeysIT` | 900 and 300 plays a listener in place of 600 and 100, since twice the points must still refuse much |
+| `AdviceTest.selfSetCapsAreShown…` | A heavy first day refuses 5 to 35% of the events, not over 85%. |
+| `CapChooserTest` and `CapPlannerTest`, two cases each | Caps that stay are compared by their limits, since a day's caps now also say whether they are paced |
+| `CapChooserTest.aHintServes…` | A hint of 3,000 events gives 15,000 to 24,000 points, not 6,000 to 15,000 |

@@ -1,6 +1,7 @@
 package hushcount.privacy;
 
 import hushcount.privacy.CapRule.Fit;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -41,18 +42,22 @@ public final class Admission {
     /** A bit for each rollup that stands alone. Only {@link #countOn} charges those. */
     public final int standingAlone;
 
-    private final boolean paces;
+    private final boolean selfSet;
     private final boolean estimates;
     private final boolean measuresDelays;
     private final CapRule[] rules;
     /** It differs from the main key's rule only in what fits and what is kept. */
     private final CapRule forPreferred;
     /** Without estimates, pacing still needs the main key's sample. */
-    private final TallyRule[] tallyRules;
+    private TallyRule[] tallyRules;
+
+    private final List<Rise> rises;
+    /** {@link #tallyRules} are those of the period that the event in hand would count in. */
+    private final TallyRule[][] tallyRulesByPeriod;
 
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
-        paces = parameters.caps().selfSet();
+        selfSet = parameters.caps().selfSet();
         standingAlone = IntStream.range(0, parameters.keys().size())
                 .map(keyIndex -> parameters.keys().get(keyIndex).standsAlone() ? 1 << keyIndex : 0)
                 .sum();
@@ -67,9 +72,9 @@ public final class Admission {
             forPreferred = new CapRule(calibration, 0, 1, PreferredKeys.USUAL_DEMAND);
             rules[0] = new CapRule(calibration, 0, PreferredKeys.OPEN_SHARE, 1);
         }
-        tallyRules = IntStream.range(0, estimates ? rules.length : paces ? 1 : 0)
-                .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
-                .toArray(TallyRule[]::new);
+        rises = calibration.rises();
+        tallyRulesByPeriod = TallyRule.byPeriod(calibration, estimates ? rules.length : selfSet ? 1 : 0);
+        tallyRules = tallyRulesByPeriod[0];
         capStates = new long[rules.length];
         keyStates = new int[parameters.keys().size()];
     }
@@ -97,7 +102,7 @@ public final class Admission {
      *     they refuse once they refuse whenever it comes again.
      */
     public Fit fit(int minute, int ownMinute, long fingerprint) {
-        int judgedMinute = paces ? Math.clamp(ownMinute, 0, minute) : minute;
+        int judgedMinute = selfSet ? Math.clamp(ownMinute, 0, minute) : minute;
         int keyState = keyStates[0];
         keyStates[0] = judgedMinute < minute ? rules[0].forEarlierMinute(keyState) : keyState;
         Fit fit = mainRule().pacedFit(capStates[0], keyStates, judgedMinute, fingerprint);
@@ -111,7 +116,8 @@ public final class Admission {
      * @param listenerHash evenly spread low bits, the same for all of the listener's events
      */
     public int count(int minute, long fingerprint, long listenerHash, Sink sink) {
-        if (paces) {
+        chooseTallyRules(minute);
+        if (selfSet) {
             ask(minute, 1 / mainRule().chance(capStates[0], minute), sink);
         }
         long uncharged = capStates[0];
@@ -175,6 +181,7 @@ public final class Admission {
         if (charged == 0) {
             return 0;
         }
+        chooseTallyRules(minute);
         boolean reserved = rules[0].activityLevels(charged) != rules[0].activityLevels(capState)
                 || samplesDelay(capState, charged, listenerHash)
                 || (tallyRules.length > 0 && tierOfCounted(0, charged, fingerprint, listenerHash) != TallyRule.NO_TIER);
@@ -182,7 +189,8 @@ public final class Admission {
     }
 
     /** Whether a refused event is in the sample. One that is not never will be. */
-    public boolean samplesRefusal(long fingerprint) {
+    public boolean samplesRefusal(int minute, long fingerprint) {
+        chooseTallyRules(minute);
         for (int index = 0; index < tallyRules.length; index++) {
             if (followsMainKey(index) && tierOfCapped(index, fingerprint) != TallyRule.NO_TIER) {
                 return true;
@@ -193,7 +201,8 @@ public final class Admission {
 
     /** Tallies a refused event, which is missing from every rollup too. Unless it was thinned, it adds to the demand. */
     public void sampleRefusal(int minute, long fingerprint, Sink sink) {
-        int mainTier = paces ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
+        chooseTallyRules(minute);
+        int mainTier = selfSet ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
         if (mainTier != TallyRule.NO_TIER && mainRule().fit(capStates[0], keyStates, minute) != Fit.FITS) {
             ask(minute, (double) tallyRules[0].stride(mainTier), sink);
         }
@@ -201,6 +210,12 @@ public final class Admission {
             if (followsMainKey(index)) {
                 tally(index, tierOfCapped(index, fingerprint), sink);
             }
+        }
+    }
+
+    private void chooseTallyRules(int minute) {
+        if (tallyRulesByPeriod.length > 1) {
+            tallyRules = tallyRulesByPeriod[Rise.periodAt(rises, minute)];
         }
     }
 

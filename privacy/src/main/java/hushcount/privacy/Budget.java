@@ -26,12 +26,22 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
      * Keys that have one noise scale.
      *
      * @param sensitivity one listener's largest L2 norm on them, over the square root of their share of the budget
-     * @param keysTouched the most of them that one listener can add to
+     * @param keysTouched the most of them that one listener can add to before a {@link Rise}
      * @param releases how many values with noise of their own each has in a day
+     * @param largestRise the largest factor by which their points may rise
      */
-    private record Part(double sensitivity, int keysTouched, int releases) {
+    private record Part(double sensitivity, int keysTouched, int releases, int largestRise) {
         Part(double sensitivity, int keysTouched) {
-            this(sensitivity, keysTouched, Tree.MINUTES);
+            this(sensitivity, keysTouched, Tree.MINUTES, 1);
+        }
+
+        /** A key's error is convex in its scale, so that of any period is at most the larger of the two extremes'. */
+        SamplerError samplerError(double multiplier) {
+            double scale = multiplier * sensitivity;
+            SamplerError first = SamplerError.ofKeys(keysTouched * largestRise, scale, releases);
+            SamplerError last =
+                    SamplerError.ofKeys(keysTouched * largestRise, scale * Math.sqrt(largestRise), releases);
+            return first.sum() >= last.sum() ? first : last;
         }
     }
 
@@ -54,7 +64,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                     ideal,
                     SamplerError.NONE,
                     parts.stream()
-                            .map(part -> Math.min(ideal * part.sensitivity, EXACT_SCALE))
+                            .map(part -> Math.min(ideal * part.sensitivity, EXACT_SCALE / Math.sqrt(part.largestRise)))
                             .toList());
         }
         double reserve = reserve(parts, epsilon, delta);
@@ -88,9 +98,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
     }
 
     private static SamplerError samplerError(List<Part> parts, double multiplier) {
-        return parts.stream()
-                .map(part -> SamplerError.ofKeys(part.keysTouched, multiplier * part.sensitivity, part.releases))
-                .reduce(SamplerError.NONE, SamplerError::plus);
+        return parts.stream().map(part -> part.samplerError(multiplier)).reduce(SamplerError.NONE, SamplerError::plus);
     }
 
     private static List<Part> parts(Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
@@ -100,10 +108,11 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (caps.selfSet() ? Activity.SHARE : 0)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
-            int points = key.caps().beside(caps).points();
+            Caps own = key.caps().beside(caps);
+            int points = own.points();
             int releases =
                     key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;
-            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases));
+            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points, releases, own.largestRise()));
         }
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();
@@ -124,8 +133,11 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     private static List<Part> tallies(double share, boolean grouped, Caps caps, RuleVersions versions) {
         double ofAll = Tallies.shareOfAll(grouped);
-        Part overEveryone = new Part(
-                Tallies.NORM / Math.sqrt(share * ofAll), TallyRule.tiers(versions) * (caps.prefersKnownKeys() ? 2 : 1));
+        // A tally has a tree of its own in each period.
+        int trees = caps.largestRise() > 1
+                ? TallyRule.mostSampled(versions)
+                : TallyRule.tiers(versions) * (caps.prefersKnownKeys() ? 2 : 1);
+        Part overEveryone = new Part(Tallies.NORM / Math.sqrt(share * ofAll), trees);
         return grouped
                 ? List.of(
                         overEveryone,

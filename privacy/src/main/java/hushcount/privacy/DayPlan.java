@@ -2,6 +2,7 @@ package hushcount.privacy;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,15 @@ public record DayPlan(
         this(day, calibration, secret, null);
     }
 
+    public DayPlan withRises(List<Rise> rises) {
+        return new DayPlan(day, calibration.withRises(rises), secret, knownKeys, salted, catalogue);
+    }
+
+    /** As it was before the day began. */
+    public DayPlan asFrozen() {
+        return withRises(List.of());
+    }
+
     public DayPlan withCatalogue(@Nullable String file) {
         return new DayPlan(day, calibration, secret, knownKeys, salted, file);
     }
@@ -43,7 +53,7 @@ public record DayPlan(
         return Boolean.TRUE.equals(salted);
     }
 
-    /** Differs between plans that would publish differently, and says nothing about the secret. */
+    /** Differs between plans that would publish differently, and says nothing about the secret. Rises are left to the counters' digests. */
     public long fingerprint() {
         ByteBuffer numbers = ByteBuffer.allocate(2048).put(FINGERPRINT_DOMAIN).putInt(day);
         Parameters parameters = calibration.parameters();
@@ -77,6 +87,9 @@ public record DayPlan(
                 numbers.putInt(own.points()).putInt(own.perKey());
                 names.append(' ').append(own.repeats()).append(own.selfSet() ? " paced" : "");
             }
+        }
+        if (caps.selfSet() && (!caps.paced() || caps.largestRise() > 1)) {
+            names.append(" fitting ").append(caps.paced()).append(caps.largestRise());
         }
         for (KeySpec rollup : parameters.rollups()) {
             RollupRule rule = rollup.rule();

@@ -16,7 +16,7 @@ public record Guarantee(double epsilon, double delta) {
             }
             return new Charge(
                     Accountant.multiplier(day.epsilon(), Budget.GAUSSIAN_DELTA * day.delta()),
-                    Budget.of(CapChooser.withMostPoints(day)).samplerError());
+                    CapChooser.largestSamplerError(day));
         }
     }
 

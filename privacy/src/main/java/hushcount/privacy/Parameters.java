@@ -125,6 +125,11 @@ public record Parameters(
         return new Parameters(epsilon, delta, lookups, kept, keys, estimation, newVersions);
     }
 
+    /** With the caps that hold after a {@link Rise} by this factor. */
+    public Parameters risen(int factor) {
+        return factor == 1 ? this : withCaps(caps.risen(factor));
+    }
+
     /** Empty if the budget is too small for these caps. */
     Optional<Parameters> tryCaps(Caps newCaps) {
         return Budget.canBeKept(epsilon, delta, newCaps, keys, estimation, versions)

@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +26,8 @@ public final class SampleAudit {
 
     private final CapRule[] rules;
     private final TallyRule[] tallyRules;
+    private final TallyRule[][] tallyRulesByPeriod;
+    private final List<Rise> rises;
     private final boolean measuresDelays;
 
     public SampleAudit(Calibration calibration) {
@@ -32,18 +35,20 @@ public final class SampleAudit {
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
-        tallyRules = IntStream.range(0, parameters.estimation().enabled() ? rules.length : 0)
-                .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
-                .toArray(TallyRule[]::new);
+        tallyRulesByPeriod =
+                TallyRule.byPeriod(calibration, parameters.estimation().enabled() ? rules.length : 0);
+        tallyRules = tallyRulesByPeriod[0];
+        rises = calibration.rises();
         measuresDelays = parameters.versions().measuresDelays();
     }
 
     /** One key index's part of an event's samples, or {@link #IMPOSSIBLE}. The parts are joined with a bitwise or. */
-    public int samplesBetween(int keyIndex, long before, long after, boolean counted, long listenerHash) {
+    public int samplesBetween(int keyIndex, long before, long after, boolean counted, int minute, long listenerHash) {
         long spent = CapRule.spent(after);
         long charge = spent - CapRule.spent(before);
         int tallied = CapRule.tallied(after) - CapRule.tallied(before);
-        boolean isChargeRight = counted ? charge >= KeySpec.UNITS && rules[keyIndex].affords(spent) : charge == 0;
+        boolean isChargeRight =
+                counted ? charge >= rules[keyIndex].leastCharge(minute) && rules[keyIndex].affords(spent) : charge == 0;
         if (!isChargeRight || tallied < 0 || tallied > 1) {
             return IMPOSSIBLE;
         }
@@ -80,8 +85,9 @@ public final class SampleAudit {
     }
 
     /** Whether the event that led to this cap state may add 1 to this tier. */
-    public boolean mayTally(int keyIndex, int tier, boolean counted, long capState, long id, long listenerHash) {
-        TallyRule rule = tallyRules[keyIndex];
+    public boolean mayTally(
+            int keyIndex, int tier, boolean counted, int minute, long capState, long id, long listenerHash) {
+        TallyRule rule = tallyRulesByPeriod[Rise.periodAt(rises, minute)][keyIndex];
         int talliedBefore = CapRule.tallied(capState) - (rule.usesUpCapacity(tier) ? 1 : 0);
         if (talliedBefore < 0) {
             return false;

@@ -48,11 +48,21 @@ public final class TallyRule {
     private final long markUnits;
     private final long markReciprocal;
 
+    /** What a first play is charged, in thousandths of the day's first points. */
+    private final long pointUnits;
+
     public TallyRule(Parameters parameters, int keyIndex) {
+        this(parameters, keyIndex, 1);
+    }
+
+    /** For the period after a {@link Rise} by this factor. The marks stay where the day's first caps put them. */
+    private TallyRule(Parameters parameters, int keyIndex, int factor) {
         tiered = parameters.versions().talliesHaveTiers();
         talliesFilling = parameters.versions().talliesFilling();
-        int points = parameters.capsOf(keyIndex).points();
-        long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
+        Caps caps = parameters.capsOf(keyIndex);
+        int ownFactor = caps.largestRise() > 1 ? factor : 1;
+        int points = caps.points() * ownFactor;
+        long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points() * factor, LEAST_POINTS), Tallies.NORM);
         if (tiered) {
             strides = LongStream.concat(
                             LongStream.of(Math.ceilDiv(points, MOST_COUNTED)),
@@ -72,8 +82,19 @@ public final class TallyRule {
             nextTiers = IntStream.generate(() -> 1).limit(Tallies.NORM).toArray();
         }
         sampledBelow = LongStream.of(strides).map(each -> (1L << 32) / each).toArray();
-        markUnits = strides[COUNTED_TIER] * KeySpec.UNITS;
+        pointUnits = KeySpec.UNITS / ownFactor;
+        markUnits = strides[COUNTED_TIER] * pointUnits;
         markReciprocal = Long.divideUnsigned(-1, markUnits);
+    }
+
+    /** By period of the day, and then by key index, for so many of them. */
+    static TallyRule[][] byPeriod(Calibration calibration, int keyIndexes) {
+        return IntStream.rangeClosed(0, calibration.rises().size())
+                .map(period -> Rise.factorOf(calibration.rises(), period))
+                .mapToObj(factor -> IntStream.range(0, keyIndexes)
+                        .mapToObj(keyIndex -> new TallyRule(calibration.parameters(), keyIndex, factor))
+                        .toArray(TallyRule[]::new))
+                .toArray(TallyRule[][]::new);
     }
 
     /** With the tier of filling events, if there is one. */
@@ -107,7 +128,7 @@ public final class TallyRule {
      */
     int tierOfCounted(int tallied, long fingerprint, long spentUnits, long listenerHash) {
         boolean sampled = tiered
-                ? sinceMark(spentUnits + (listenerHash & PHASE_MASK)) < KeySpec.UNITS
+                ? sinceMark(spentUnits + (listenerHash & PHASE_MASK)) < pointUnits
                 : tierOfCapped(tallied, fingerprint) != NO_TIER;
         return sampled ? COUNTED_TIER : NO_TIER;
     }

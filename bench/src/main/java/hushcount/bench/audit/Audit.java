@@ -4,6 +4,7 @@ import hushcount.privacy.Accountant;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -37,6 +38,11 @@ final class Audit {
     }
 
     Attack attack(Bug bug) {
+        if (bug == Bug.RISE_WITHOUT_NOISE) {
+            // Analysts are told only of the rises that the counter has carried out.
+            Calibration shown = calibration.withRises(List.of());
+            return new Attack(new Game(scenario, calibration, bug), shown, new Covariance(shown));
+        }
         Calibration stated = bug.stated(calibration);
         return new Attack(new Game(scenario, stated, bug), stated, covariance);
     }

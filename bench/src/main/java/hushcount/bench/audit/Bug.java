@@ -5,6 +5,9 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Parameters;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.shuffle.outbox.TagRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +27,8 @@ enum Bug {
     LOW_THRESHOLD,
     /** The accountant takes a listener to add one event to the {@link Delays}, however many points the caps allow. */
     DELAYS_PRICED_FOR_ONE_EVENT,
+    /** The ledger's caps rise, but its seals do not say so, and the counter keeps the smaller noise. */
+    RISE_WITHOUT_NOISE,
     /** The accountant prices the tallies for their first five tiers, and forgets that of the filling events. */
     FILLING_TIER_NOT_PRICED;
 
@@ -46,7 +51,8 @@ enum Bug {
                 right.anchorZ(),
                 scales,
                 right.floors(),
-                right.preferredKeys());
+                right.preferredKeys(),
+                right.rises());
     }
 
     /** The main key's tallies, over everyone and by group, have the scales that follow the keys' own. */
@@ -78,6 +84,18 @@ enum Bug {
                 ? Calibration.of(right.parameters()
                         .withCaps(new Caps(caps.points() + 1, caps.perKey(), caps.perHour(), caps.repeats())))
                 : right;
+    }
+
+    /** A chunk's rows as the counter gets them. */
+    Slice onTheWay(Chunk chunk) {
+        Slice rows = new Slice(0, chunk.body(), 0, chunk.body().length);
+        if (this != RISE_WITHOUT_NOISE || !TagRow.isIn(rows)) {
+            return rows;
+        }
+        byte[] seal = TagRow.seal(
+                        chunk.header().from(), 1, chunk.header().next().sealedMinute(), 0, TagRow.tagOf(rows), 1)
+                .body();
+        return new Slice(0, seal, 0, seal.length);
     }
 
     Calibration inCounter(Calibration right) {

@@ -98,6 +98,8 @@ final class Game {
     List<Reading> play(long seed, int trials, IntPredicate present, List<byte[]> keys) {
         try (Pipeline day = new Pipeline(calibration, bug, seed)) {
             day.send(0, IntStream.range(0, trials).mapToObj(this::others).toArray(EventBatch[]::new));
+            // A counter hears of a rise from the first minute that is sealed by itself.
+            calibration.rises().forEach(rise -> day.send(rise.minute()));
             scenario.plays().stream()
                     .collect(Collectors.groupingBy(Play::sent, TreeMap::new, Collectors.toList()))
                     .forEach((sent, plays) -> day.send(sent, targets(trials, present, sent, plays)));

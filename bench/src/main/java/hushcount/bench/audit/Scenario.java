@@ -3,11 +3,14 @@ package hushcount.bench.audit;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
+import hushcount.privacy.Fitting;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.Rise;
+import hushcount.privacy.SelfSetting;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -22,6 +25,8 @@ enum Scenario {
     SELF_SET(Parameters.DEFAULT, 0),
     /** All keys are preferred, so the target can reach the points that are kept back. */
     PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
+    /** The caps double at minute 8, and the target spends all its points after that. */
+    RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 2)))), 16),
     /** Every counted event fills its key, so the target fills all six tiers of the tallies, which have half of the budget. */
     FILLING(Parameters.DEFAULT.withCaps(new Caps(60, 1, 0)).withEstimation(new Estimation(0.5, List.of())), 0),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
@@ -61,14 +66,16 @@ enum Scenario {
     }
 
     Calibration calibration() {
+        int factor = parameters.caps().largestRise();
         return Calibration.of(parameters)
+                .withRises(factor == 1 ? List.of() : List.of(new Rise(minutes[0] / 2, factor)))
                 .preferring(new PreferredKeys(Base64.getEncoder().encodeToString(new byte[] {-1})));
     }
 
     /** Enough that the last points can be spent one at a time. */
     int tracks() {
         Caps caps = parameters.caps();
-        return caps.points() / (caps.perKey() * caps.perKey()) + caps.perKey();
+        return caps.points() * caps.largestRise() / (caps.perKey() * caps.perKey()) + caps.perKey();
     }
 
     /** Each track is played once too often, one track after the other, going round the scenario's minutes. */

@@ -3,6 +3,8 @@ package hushcount.cli.plan;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.generator.Model;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ public record Forecast(
      */
     public static List<Forecast> of(Population population, double scale, List<Parameters> settings, long seed) {
         List<Trial> trials = settings.stream()
-                .map(setting -> new Trial(setting, population, seed))
+                .map(setting -> new Trial(Trial.withRises(setting, population, scale, seed), population, seed))
                 .toList();
         Simulation simulation = new Simulation(population, scale, trials);
         return trials.stream().map(trial -> of(simulation, trial)).toList();
@@ -42,6 +44,12 @@ public record Forecast(
     public static Parameters dayAfter(Model model, int sampleEvents, Parameters today) {
         Audience audience = Audience.generated(model, sampleEvents);
         return Trial.dayAfter(today, audience.sample(), audience.scale(), 1);
+    }
+
+    /** The model's day as a cluster's first, with the rises that about so many of its events call for. */
+    public static Calibration firstDay(Model model, int sampleEvents, Parameters settings) {
+        Audience audience = Audience.generated(model, sampleEvents);
+        return Trial.withRises(CapChooser.firstDay(settings), audience.sample(), audience.scale(), 1);
     }
 
     /** Scores a trial that was among the simulation's boundings. */

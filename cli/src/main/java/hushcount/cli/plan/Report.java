@@ -148,7 +148,7 @@ record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> co
         String course =
                 "The caps set themselves, and would settle at %s if the nodes' memory allows. Recommended caps that differ are fixed ones."
                         .formatted(describe(settled.caps()));
-        return settled.caps().points() < 3 * first.caps().points()
+        return settled.caps().points() < 3 * first.parameters().caps().points()
                 ? List.of(course)
                 : List.of(
                         course,

@@ -60,7 +60,7 @@ class AdviceTest {
                         .limit(2)
                         .map(each -> each.forecast().cappedShare()))
                 .satisfiesExactly(
-                        first -> assertThat(first).isGreaterThan(0.85),
+                        first -> assertThat(first).isBetween(0.05, 0.35),
                         settled -> assertThat(settled).isBetween(0.05, 0.35));
         assertThat(report.findings()).anyMatch(finding -> finding.contains("caps.expected_events"));
     }

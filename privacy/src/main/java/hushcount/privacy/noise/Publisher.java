@@ -4,6 +4,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,24 +26,27 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
     public static final int NOT_LISTED = -1;
 
-    private final Calibration calibration;
+    /** With the rises of the salts. */
+    private Calibration calibration;
+
     private final int day;
     private final Gaussians gaussians;
     private final TreeNoise tree;
     private final Map<List<Double>, TreeNoise> smallTrees = new HashMap<>();
     private final long[][] thresholds;
-    /** By key index: rounded noise is larger with a chance under 2⁻¹⁹⁰. */
+    /** By key index: before a rise, rounded noise is larger with a chance under 2⁻¹⁹⁰. */
     private final long[] largestNoise;
 
     private final double[] unscaled = new double[Tree.MINUTES];
     private final long[] noise = new long[Tree.MINUTES];
-    private Salts salts = Salts.NONE;
+    private Salts salts;
 
     /** That of the key whose noise was derived last; null for the day's own tree. */
     private @Nullable Timetable timetable;
 
     public Publisher(DayPlan plan) {
         calibration = plan.calibration();
+        salts = Salts.NONE.withRises(calibration.rises());
         day = plan.day();
         gaussians = new Gaussians(plan.secret(), plan.day());
         List<Double> shares = calibration.levelShares();
@@ -54,19 +59,29 @@ public final class Publisher {
                 sum += Tree.weight(shares, level, minute);
             }
             heaviest = Math.max(heaviest, sum);
-            for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
-                thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
-            }
         }
+        setThresholds();
         double reach = heaviest * Gaussians.LIMIT;
         largestNoise = calibration.scales().stream()
                 .mapToLong(scale -> Math.round(scale * reach))
                 .toArray();
     }
 
-    /** Uses these salts from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
+    private void setThresholds() {
+        for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
+            for (int minute = 0; minute < Tree.MINUTES; minute++) {
+                thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
+            }
+        }
+    }
+
+    /** Uses these salts, and their rises in place of the plan's, from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
     public Publisher under(Salts newSalts) {
         salts = newSalts;
+        if (!salts.rises().equals(calibration.rises())) {
+            calibration = calibration.withRises(salts.rises());
+            setThresholds();
+        }
         return this;
     }
 
@@ -92,11 +107,22 @@ public final class Publisher {
             return;
         }
         Objects.checkFromToIndex(minutes[0], minutes[minutes.length - 1] + 1, Tree.MINUTES);
-        gaussians.select(key, 0, key.length);
-        tree.derive(gaussians, salts, minutes, unscaled);
-        double scale = calibration.scale(KeyCodec.keyIndex(key, 0));
-        for (int i = 0; i < minutes.length; i++) {
-            counts[i] += Math.round(scale * unscaled[minutes[i]]);
+        int keyIndex = KeyCodec.keyIndex(key, 0);
+        List<Rise> rises = calibration.risesOf(keyIndex);
+        for (int period = 0; period <= Rise.periodAt(rises, minutes[minutes.length - 1]); period++) {
+            int first = Rise.firstMinuteOf(rises, period);
+            int last = Rise.lastMinuteOf(rises, period);
+            int[] inPeriod = rises.isEmpty()
+                    ? minutes
+                    : IntStream.of(minutes)
+                            .map(minute -> Math.clamp(minute, first, last))
+                            .toArray();
+            gaussians.select(key, 0, key.length, Rise.factorOf(rises, period));
+            tree.derive(gaussians, salts, inPeriod, unscaled);
+            double scale = calibration.scale(keyIndex, period);
+            for (int i = 0; i < minutes.length; i++) {
+                counts[i] += minutes[i] < first ? 0 : Math.round(scale * unscaled[inPeriod[i]]);
+            }
         }
     }
 
@@ -104,8 +130,9 @@ public final class Publisher {
     public int firstListed(byte[] key, int offset, int length, int first, int last, long exactCount) {
         int keyIndex = KeyCodec.keyIndex(key, offset);
         if (exactCount < calibration.floor(keyIndex)
-                || exactCount + largestNoise[keyIndex]
-                        <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex)) {
+                || (calibration.rises().isEmpty()
+                        && exactCount + largestNoise[keyIndex]
+                                <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex))) {
             return NOT_LISTED;
         }
         deriveNoise(key, offset, length, first, last);
@@ -127,7 +154,9 @@ public final class Publisher {
         if (Tallies.isTally(keyIndex)) {
             return Long.MAX_VALUE;
         }
-        boolean noisy = largestNoise[keyIndex] > 0 || calibration.publishing(keyIndex) != Publishing.MINUTELY;
+        boolean noisy = largestNoise[keyIndex] > 0
+                || calibration.publishing(keyIndex) != Publishing.MINUTELY
+                || !calibration.rises().isEmpty();
         if (noisy) {
             deriveNoise(key, offset, length, first, last);
         }
@@ -151,16 +180,26 @@ public final class Publisher {
 
     private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
-        gaussians.select(key, offset, length);
-        double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
+        int keyIndex = KeyCodec.keyIndex(key, offset);
         timetable = calibration.timetable(day, key, offset, length);
         if (timetable != null) {
-            deriveByLeaf(timetable, scale, first, last);
+            gaussians.select(key, offset, length);
+            deriveByLeaf(timetable, calibration.scale(keyIndex), first, last);
             return;
         }
-        tree.derive(gaussians, salts, first, last, unscaled);
-        for (int minute = first; minute <= last; minute++) {
-            noise[minute] = Math.round(scale * unscaled[minute]);
+        List<Rise> rises = calibration.risesOf(keyIndex);
+        // The total that each earlier period ended with stays in the count, with the very noise that was published.
+        long carried = 0;
+        for (int period = 0; period <= Rise.periodAt(rises, last); period++) {
+            int from = Math.max(first, Rise.firstMinuteOf(rises, period));
+            int through = Math.min(last, Rise.lastMinuteOf(rises, period));
+            gaussians.select(key, offset, length, Rise.factorOf(rises, period));
+            tree.derive(gaussians, salts, Math.min(from, through), through, unscaled);
+            double scale = calibration.scale(keyIndex, period);
+            for (int minute = from; minute <= through; minute++) {
+                noise[minute] = carried + Math.round(scale * unscaled[minute]);
+            }
+            carried += Math.round(scale * unscaled[through]);
         }
     }
 

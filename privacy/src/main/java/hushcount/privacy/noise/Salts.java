@@ -1,27 +1,31 @@
 package hushcount.privacy.noise;
 
 import hushcount.privacy.Require;
+import hushcount.privacy.Rise;
 import hushcount.privacy.Timetable;
 import hushcount.privacy.Tree;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Which salt each minute of a day has. A minute's salt follows from its <em>seed</em> and from those of the day's earlier
  * minutes, and minutes in a row with one seed share a salt. The caller must give other seeds to histories with other counts.
- * It never changes.
+ * It also has the day's {@link Rise}s so far, which are the only other thing that a history adds to the noise. It never changes.
  */
 public final class Salts {
     /** Of a day whose seeds are all 0. */
-    public static final Salts NONE = new Salts(new int[] {0}, new long[] {0}, 0);
+    public static final Salts NONE = new Salts(new int[] {0}, new long[] {0}, 0, List.of());
 
     private final int[] firstMinutes;
     private final long[] values;
     private final long lastSeed;
+    private final List<Rise> rises;
 
-    private Salts(int[] firstMinutes, long[] values, long lastSeed) {
+    private Salts(int[] firstMinutes, long[] values, long lastSeed, List<Rise> rises) {
+        this.rises = rises;
         this.firstMinutes = firstMinutes;
         this.values = values;
         this.lastSeed = lastSeed;
@@ -43,7 +47,7 @@ public final class Salts {
         }
         int runs = values.length;
         Require.range("a seed's minute", minute, firstMinutes[runs - 1], Tree.MINUTES - 1);
-        Salts longer = new Salts(Arrays.copyOf(firstMinutes, runs + 1), Arrays.copyOf(values, runs + 1), seed);
+        Salts longer = new Salts(Arrays.copyOf(firstMinutes, runs + 1), Arrays.copyOf(values, runs + 1), seed, rises);
         longer.firstMinutes[runs] = minute;
         longer.values[runs] = chain(values[runs - 1], minute, seed);
         return longer;
@@ -54,12 +58,20 @@ public final class Salts {
         return seed != 0 && seed != lastSeed;
     }
 
+    public Salts withRises(List<Rise> all) {
+        return new Salts(firstMinutes, values, lastSeed, List.copyOf(all));
+    }
+
+    public List<Rise> rises() {
+        return rises;
+    }
+
     /** By a timetable's leaves in place of minutes. Each leaf has the salt of its last minute, in which it is published. */
     Salts byLeaf(Timetable timetable) {
         int[] firstLeaves = Arrays.stream(firstMinutes)
                 .map(minute -> Math.max(0, minute - timetable.first()) / timetable.step())
                 .toArray();
-        return new Salts(firstLeaves, values, lastSeed);
+        return new Salts(firstLeaves, values, lastSeed, List.of());
     }
 
     /** Each adds to the work of every later value. */

@@ -21,6 +21,7 @@ import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.CataloguePlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
+import hushcount.server.control.plan.RisePlanner;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.release.FirstMinutes;
@@ -82,6 +83,7 @@ final class ControllerLeader {
     private final ExpiryGuard expiry;
     private final FirstMinutes firstMinutes;
     private final CapPlanner caps;
+    private final RisePlanner rises;
     private final KnownKeysPlanner knownKeys;
     private final CataloguePlanner catalogues;
     private final WitnessedLog log;
@@ -101,6 +103,7 @@ final class ControllerLeader {
         expiry = new ExpiryGuard(office.clock(), steadyMillis());
         firstMinutes = new FirstMinutes(office.peers());
         caps = new CapPlanner(env, office.counters(), nodeReports);
+        rises = new RisePlanner(env, office.counters(), caps);
         knownKeys = new KnownKeysPlanner(env, office.drafter());
         catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
@@ -136,6 +139,7 @@ final class ControllerLeader {
             punctuality.noteOnTime(steadyMillis());
         }
         agree();
+        log.commit(rises.next(state()));
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
@@ -207,6 +211,11 @@ final class ControllerLeader {
                         nodeReports,
                         office.replica().status().members())
                 .addTo(clockWatch.addTo(status, clockKeepers()));
+    }
+
+    /** Lets a day's caps rise as they would have in the time that a test clock is about to skip. */
+    void prepareToMoveClock() throws ExecutionException, InterruptedException, TimeoutException {
+        log.commit(rises.awaitNext(state()));
     }
 
     /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */

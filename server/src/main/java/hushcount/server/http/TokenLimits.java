@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.Rise;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Schedule;
@@ -92,9 +93,10 @@ final class TokenLimits {
     static int keysOfOneListener(Schedule schedule) {
         return schedule.days().reversed().stream()
                 .takeWhile(day -> !day.closed())
-                .map(day -> day.plan().calibration().parameters())
-                .filter(parameters -> parameters.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
-                .mapToInt(parameters -> parameters.mostKeysTouched() - pointsOfDailyRollups(parameters))
+                .map(day -> day.plan().calibration())
+                .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
+                .mapToInt(day -> (day.parameters().mostKeysTouched() - pointsOfDailyRollups(day.parameters()))
+                        * Rise.factorOf(day.rises(), day.rises().size()))
                 .reduce(ALWAYS_CHARGED_KEYS, Math::max);
     }
 

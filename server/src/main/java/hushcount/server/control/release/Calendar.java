@@ -1,7 +1,9 @@
 package hushcount.server.control.release;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
+import hushcount.privacy.Rise;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.placement.CounterPlanner;
 import hushcount.server.control.placement.Placements;
@@ -12,6 +14,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
+import hushcount.server.view.Histories;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
 import hushcount.server.view.Origin;
@@ -130,7 +133,23 @@ public final class Calendar {
                 || state.schedule().day(Minutes.day(old.nextMinute())).isEmpty()) {
             return Optional.empty();
         }
-        return Agreement.next(state, nodeReports).map(agreed -> state.with(old.withAgreed(agreed)));
+        return Agreement.next(state, nodeReports)
+                .map(agreed -> noteRises(state, nodeReports, agreed).with(old.withAgreed(agreed)));
+    }
+
+    /** Readers must know the noise of each minute that they are shown, so the plan takes the rises from the counters. */
+    private static ControllerState noteRises(ControllerState state, NodeReports nodeReports, Publication agreed) {
+        Day day = state.schedule().day(Minutes.day(agreed.minute())).orElseThrow();
+        Calibration calibration = day.plan().calibration();
+        int first = state.progress().nextMinute();
+        List<Rise> rises = calibration.rises().subList(0, Rise.periodAt(calibration.rises(), Minutes.ofDay(first) - 1));
+        for (int minute = first; minute <= agreed.minute(); minute++) {
+            long history = Agreement.historyOf(state.topology(), nodeReports, minute);
+            rises = Histories.risesThrough(calibration, rises, Minutes.ofDay(minute), history);
+        }
+        return rises.equals(calibration.rises())
+                ? state
+                : state.with(state.schedule().with(day.withRises(rises)));
     }
 
     /** Its second step, once no single fault can lose it. */

@@ -1,8 +1,11 @@
 package hushcount.server.counter.file;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Rise;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.view.Histories;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
@@ -26,8 +29,14 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
     }
 
     /** It must have the stamps of the whole day so far. */
-    public Salts salts() {
-        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray());
+    public Salts salts(Calibration day) {
+        List<Rise> rises = List.of();
+        for (int index = 0; index < stamps.size(); index++) {
+            rises = Histories.risesThrough(
+                    day, rises, first() + index, stamps.get(index).history());
+        }
+        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray())
+                .withRises(rises);
     }
 
     Section toSection() {

@@ -2,6 +2,7 @@ package hushcount.server.counter.tally;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Rise;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Checkpoint;
@@ -18,6 +19,7 @@ import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.view.Histories;
 import hushcount.server.view.Salting;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +120,7 @@ public final class DayTally implements AutoCloseable {
                 midnight + commit.first(),
                 commit.lastSinceEpoch() + 1,
                 commit.position(),
-                commit.salts());
+                commit.salts(plan.calibration()));
         try {
             tally.open.restore(log);
         } catch (RuntimeException | InternalError | OutOfMemoryError e) {
@@ -217,7 +219,10 @@ public final class DayTally implements AutoCloseable {
             unwritten = null;
         }
         history = new History(plan, open.salts(), keys.index(), joined(history.sections(), added), unwritten);
-        long heads = hasher.hash(position);
+        long heads = Histories.of(
+                plan.calibration(),
+                hasher.hash(position),
+                Rise.factorAt(open.salts().rises(), minute));
         int count = stampCount;
         long previous = count == 0 ? 0 : stamps[count - 1].digest();
         stamps[count] = Digests.stamp(hasher, identity, previous, minute, heads, changes.content(), changes.seed());

@@ -106,7 +106,7 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
      * images will grow into. Light listeners' state is small at any hour.
      */
     private double tailShare() {
-        if (!calibration.parameters().hasLargeCaps(0)) {
+        if (!calibration.hasLargeCaps()) {
             return TAIL_SHARE_UNDER_SMALL_CAPS;
         }
         Pace newest = slots.stream()
@@ -143,6 +143,10 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
                             : successors.stream().map(this::withLaterRuns).toList());
         }
         return new DayLayout(calibration, effectBytes, firstRun, runs, List.copyOf(next));
+    }
+
+    DayLayout with(Calibration risen) {
+        return new DayLayout(risen, effectBytes, firstRun, runs, slots);
     }
 
     DayLayout narrowedTo(HashRange part) {

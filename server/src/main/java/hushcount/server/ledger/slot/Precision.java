@@ -39,10 +39,12 @@ record Precision(int heavyBits, int lightPlays) {
     }
 
     private static Precision of(Caps caps) {
-        if (caps.points() <= Caps.MOST_EXACT_POINTS) {
+        // It must be the same all day, so it suits the most that the points may rise to.
+        int points = caps.points() * caps.largestRise();
+        if (points <= Caps.MOST_EXACT_POINTS) {
             return new Precision(Play.FINGERPRINT_BITS, Integer.MAX_VALUE);
         }
-        int bitsOfPoints = Integer.SIZE - Integer.numberOfLeadingZeros(caps.points() - 1);
+        int bitsOfPoints = Integer.SIZE - Integer.numberOfLeadingZeros(points - 1);
         int bits =
                 Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
         // With fewer plays than buckets, a compact list would consist largely of its directory.

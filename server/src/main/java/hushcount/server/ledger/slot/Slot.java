@@ -22,7 +22,9 @@ public final class Slot implements AutoCloseable {
     boolean hasWrongSamples;
 
     private final Calibration calibration;
-    private final SampleAudit sampleAudit;
+    /** For replayed effects. A leader's slot may outlast a rise of the caps that this does not know, but is never repacked. */
+    final SampleAudit sampleAudit;
+
     private final HashRange range;
     private @Nullable Region region;
     private boolean onlyIds;
@@ -39,7 +41,7 @@ public final class Slot implements AutoCloseable {
     /** A slot whose filter has room for so many ids. With more, it grows, and is slower. */
     public static Slot empty(Calibration calibration, HashRange range, long expectedIds) {
         Precision[] precisions = Precision.of(calibration.parameters());
-        IdFilter filter = IdFilter.sizedFor(calibration.parameters(), expectedIds);
+        IdFilter filter = IdFilter.sizedFor(calibration, expectedIds);
         return new Slot(calibration, precisions, range, Region.empty(precisions.length, filter, 0));
     }
 
@@ -142,19 +144,20 @@ public final class Slot implements AutoCloseable {
      * @param plays by key index, as {@code capStates} is
      * @return the event's {@linkplain SampleAudit samples}
      */
-    int apply(int found, long hash, int tag, long[] plays, long[] capStates) {
+    int apply(SampleAudit audit, int found, long hash, int tag, long[] plays, long[] capStates) {
         Region open = region();
         int listener = found == Listeners.ABSENT ? Listeners.add(open, hash, tag, plays) : found;
         open.makeRoomForPlays(plays.length);
         // The main key stands apart, since most days have no other, and setting up a loop costs as much as its body.
-        int samples = applyKey(open, listener, hash, 0, plays[0], capStates[0]);
+        int samples = applyKey(audit, open, listener, hash, 0, plays[0], capStates[0]);
         for (int rollup = 1; rollup < plays.length; rollup++) {
-            samples |= applyKey(open, listener, hash, rollup, plays[rollup], capStates[rollup]);
+            samples |= applyKey(audit, open, listener, hash, rollup, plays[rollup], capStates[rollup]);
         }
         return samples;
     }
 
-    private int applyKey(Region open, int listener, long hash, int keyIndex, long play, long capState) {
+    private int applyKey(
+            SampleAudit audit, Region open, int listener, long hash, int keyIndex, long play, long capState) {
         long head = open.head(listener);
         long account = Head.account(head, keyIndex);
         long before = Head.capState(account);
@@ -166,7 +169,7 @@ public final class Slot implements AutoCloseable {
             Head.notePlay(account, Play.minute(play));
             RecentPlays.append(open, listener, Head.fingerprinted(head, open.keys, keyIndex, play));
         }
-        return sampleAudit.samplesBetween(keyIndex, before, capState, Play.isCounted(play), hash);
+        return audit.samplesBetween(keyIndex, before, capState, Play.isCounted(play), Play.minute(play), hash);
     }
 
     /** Indexes the replayed plays now, so that the judging thread need not before its first verdict. */
@@ -189,10 +192,7 @@ public final class Slot implements AutoCloseable {
         }
         boolean keepsFilter = newIdCapacity == idCapacity() && !ignoresIds;
         Region packed = new Repacker(calibration, precisions, region(), part)
-                .repack(
-                        keepsFilter
-                                ? region().filter.copy()
-                                : IdFilter.sizedFor(calibration.parameters(), newIdCapacity));
+                .repack(keepsFilter ? region().filter.copy() : IdFilter.sizedFor(calibration, newIdCapacity));
         if (hasWrongSamples) {
             packed.close();
             throw new AuditException(

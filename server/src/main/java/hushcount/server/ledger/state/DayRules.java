@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Rise;
 import hushcount.server.view.Day;
 import hushcount.server.view.Schedule;
 import hushcount.wire.ByteReader;
@@ -50,7 +52,7 @@ public record DayRules(
                 .isPresent();
         return new DayRules(
                 day.number(),
-                day.plan().calibration(),
+                day.ordered(),
                 day.lateness().toMillis(),
                 day.earliness().toMillis(),
                 day.counterShards(),
@@ -63,11 +65,47 @@ public record DayRules(
         return !calibration.parameters().versions().rollupsHaveOwnCaps();
     }
 
-    /** Whether these logged rules are the controller's. */
+    /** Whether these logged rules are the controller's, apart from the rises, which each ledger logs in its own time. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
-        return planned.equals(new DayRules(
-                day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack, catalogue));
+        return planned.withRises(List.of())
+                .equals(new DayRules(
+                        day,
+                        calibration.withRises(List.of()),
+                        latenessMillis,
+                        earlinessMillis,
+                        shards,
+                        planned.reachesBack,
+                        catalogue));
+    }
+
+    /**
+     * These logged rules, with the rises that the controller has ordered since. The caps of an open minute never change, so an
+     * order that comes late takes effect in the next.
+     */
+    public DayRules following(DayRules planned, int openMinute) {
+        List<Rise> rises = calibration.rises();
+        for (Rise ordered : planned.calibration.rises()) {
+            int passed = Math.max(openMinute - Minutes.firstOf(day), Rise.firstMinuteOf(rises, rises.size()));
+            int minute = Math.max(ordered.minute(), passed + 1);
+            if (ordered.factor() > Rise.factorOf(rises, rises.size())
+                    && minute < Minutes.PER_DAY
+                    && agreeWith(planned)) {
+                rises = new Rise(minute, ordered.factor()).after(rises);
+            }
+        }
+        return rises.size() == calibration.rises().size() ? this : withRises(rises);
+    }
+
+    private DayRules withRises(List<Rise> rises) {
+        return new DayRules(
+                day,
+                calibration.withRises(rises),
+                latenessMillis,
+                earlinessMillis,
+                counterShards,
+                reachesBack,
+                catalogue);
     }
 
     public static void writeAll(Collection<DayRules> days, ByteWriter out) {

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Rise;
 import hushcount.server.identity.Genesis;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Cursor;
@@ -148,7 +149,8 @@ public final class Outflow implements RowSink {
         if (open.bytes() > 0) {
             cut(end.sealedMinute(), 0);
         }
-        append(List.of(TagRow.seal(end, counterShards(), through, child, tag.getAsLong())));
+        int factor = Rise.factorAt(openDay().orElseThrow().calibration().rises(), Minutes.ofDay(end.openMinute()));
+        append(List.of(TagRow.seal(end, counterShards(), through, child, tag.getAsLong(), factor)));
     }
 
     private void cut(int sealedMinute, int child) {

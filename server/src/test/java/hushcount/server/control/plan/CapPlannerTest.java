@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
+import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.TallyRule;
 import hushcount.server.admin.AdminRequest;
@@ -104,7 +105,7 @@ class CapPlannerTest {
     void nearMidnightWithheldReleasesHoldUpThePlanForSecondsOnly() {
         nowMillis = HURRIED_MILLIS;
         assertThat(afterSeconds(0)).isEmpty();
-        assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+        assertThat(afterSeconds(11).map(day -> day.caps().fixed())).contains(Caps.DEFAULT.fixed());
     }
 
     @Test
@@ -123,7 +124,7 @@ class CapPlannerTest {
         publish(Activity.MINUTE + 1);
         assertThat(afterSeconds(0)).isEmpty();
         publish(1);
-        assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+        assertThat(afterSeconds(11).map(day -> day.caps().fixed())).contains(Caps.DEFAULT.fixed());
     }
 
     @Test

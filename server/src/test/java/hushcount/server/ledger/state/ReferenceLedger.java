@@ -56,7 +56,7 @@ public final class ReferenceLedger {
     }
 
     public void advance(List<DayRules> news, long timeMillis) {
-        news.forEach(day -> rules.putIfAbsent(day.day(), day));
+        news.forEach(day -> rules.merge(day.day(), day, (known, _) -> known.following(day, Minutes.of(time))));
         time = Math.max(time, timeMillis);
         DayRules today = rules.get(Minutes.day(Minutes.of(time)));
         if (today != null) {
@@ -142,13 +142,13 @@ public final class ReferenceLedger {
         boolean fits = fit == CapRule.Fit.FITS;
         if (!keeps) {
             wouldChange = fits
-                    || (admission.samplesRefusal(event.id())
+                    || (admission.samplesRefusal(ofDay, event.id())
                             && !talliedAsCapped.containsKey(new Holder(day.day(), event.user(), "" + event.id())));
             return fits ? new Ruling(Verdict.COUNTED, minute) : new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
         }
         int countedKeys = fits ? admission.count(ofDay, event.id(), event.listenerHash(), sink) : 0;
         if (!fits
-                && admission.samplesRefusal(event.id())
+                && admission.samplesRefusal(ofDay, event.id())
                 && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute) == null) {
             admission.sampleRefusal(ofDay, event.id(), sink);
         }
