@@ -506,3 +506,13 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `AdviceTest.selfSetCapsAreShown…` | A heavy first day refuses 5 to 35% of the events, not over 85%. |
 | `CapChooserTest` and `CapPlannerTest`, two cases each | Caps that stay are compared by their limits, since a day's caps now also say whether they are paced |
 | `CapChooserTest.aHintServes…` | A hint of 3,000 events gives 15,000 to 24,000 points, not 6,000 to 15,000 |
+
+## Smaller changes that came with the ledger's store and admission
+
+| Test | Change |
+|---|---|
+| `LedgerMachineTest.fillAndSnapshot` | It also waits for the log to be cut. |
+| `SlotTest` | Two checks went with `Slot.ids()`. |
+| `ModelLedger` | A listener becomes heavy by plays, as in the product. |
+| `PeerCapacityTest` | A follower's backlog now slows the intake, where it stopped it. |
+| `PlacementReconcilerTest` | The cold copy's case asks `canRelieve`. |

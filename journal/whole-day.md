@@ -130,3 +130,6 @@ One machine cannot say: the nodes would share its page cache, and need more disk
 
 **The first run failed, with no fault** (d4eefeb4, scale 0.045, 900,000 events a second). Busy leaders offered their leads 79 times in 19 minutes, to whichever peer would take one. By 04:15 one node led six shards
 and two led none, and events had waited 396 s. Early on, the nodes without a lead had 15 to 40% of their core idle. It was stopped there. A lead now moves only if that evens the leads out, or its heir has time to spare.
+
+**The second run's files were lost,** with those of a run of `bench/run recovery`: the rented machines were left unattended, and were taken back before anything was fetched. Fetch every few minutes.
+Both were started again, the day at a scale of 0.013, with the same question.
