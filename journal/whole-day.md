@@ -133,3 +133,5 @@ and two led none, and events had waited 396 s. Early on, the nodes without a lea
 
 **The second run's files were lost,** with those of a run of `bench/run recovery`: the rented machines were left unattended, and were taken back before anything was fetched. Fetch every few minutes.
 Both were started again, the day at a scale of 0.013, with the same question.
+
+In the third run (ae53e75b, 800,000 events a second), the node that led the controller and answered the conductor ran out of heap within four minutes, after offering its lead three times. It left no dump, so the next run should ask for one.
