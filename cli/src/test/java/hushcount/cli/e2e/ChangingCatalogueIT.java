@@ -1,0 +1,163 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.CatalogueUpload;
+import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.KnownBug;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads of rollups and the watch list, without noise, across midnight and after the catalogue that counted them was replaced. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ChangingCatalogueIT {
+    private static final int FANS = 50;
+
+    private static final String SETTINGS = """
+            privacy.epsilon = 1e7
+            caps = { points = 20, per_key = 1 }
+            rollups = [{ key = ["artist", "region"], from_catalogue = true, share = 0.1, points = 100, per_key = 8 }]
+            """;
+
+    private static final String RELEASES = """
+            track,artist,artist_id,label,released
+            evening,Cy,c1,Harbour,2026-03-06T21:00Z
+            night,Cy,c1,Harbour,2026-03-07T00:10Z
+            own,Ada,a1,Harbour,1999
+            """;
+
+    private static final String FIRST_CATALOGUE = RELEASES + """
+            withdrawn,Ada,a1,Rival,1999
+            solo,Bo,,Harbour,1999
+            """;
+
+    private static final String SECOND_CATALOGUE = RELEASES + """
+            solo,Bo,b1,Harbour,1999
+            debut,Di,d1,Harbour,1999
+            """;
+
+    private LocalCluster cluster;
+    private Api analyst;
+    private Api harbour;
+
+    @BeforeAll
+    void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
+        cluster = LocalCluster.builder(work.resolve("cluster"))
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(at("05T22:58"))
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        analyst = cluster.api(Role.ANALYST);
+        String token = Cli.in(work)
+                .with("HUSHCOUNT_URL", cluster.urls().getFirst().toString())
+                .with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR))
+                .run("admin", "token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour")
+                .ok()
+                .strip();
+        harbour = cluster.api(cluster.nodes().getFirst(), token);
+        store(Files.writeString(work.resolve("first.csv"), FIRST_CATALOGUE));
+        playAt("06T21:00", "evening", "own", "withdrawn", "solo", "debut");
+        store(Files.writeString(work.resolve("second.csv"), SECOND_CATALOGUE));
+        playAt("07T00:10", "night");
+        advanceTo("07T00:20");
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    private static Instant at(String dayAndTime) {
+        return Instant.parse("2026-03-" + dayAndTime + ":00Z");
+    }
+
+    private void store(Path catalogue) throws IOException {
+        CatalogueUpload.send(cluster.api(Role.OPERATOR), catalogue, Map.of());
+    }
+
+    private void advanceTo(String time) {
+        cluster.setClock(at(time));
+        cluster.awaitPublished(at(time).minusSeconds(60));
+    }
+
+    private void playAt(String time, String... tracks) {
+        advanceTo(time);
+        List<Map<String, Object>> events = new ArrayList<>();
+        for (int fan = 0; fan < FANS; fan++) {
+            for (String track : tracks) {
+                events.add(Map.of("event_id", track, "user", fan, "track", track, "region", "US", "time", at(time)));
+            }
+        }
+        cluster.api(Role.INGEST).query("/v1/events", events).require();
+    }
+
+    private long read(String column, String query) {
+        return analyst.read("/v1/counts?" + query).require().required(column).asLong();
+    }
+
+    @Test
+    void aKeyInFullReadsWhatItsOwnDaysCatalogueCounted() {
+        assertThat(read("count", "artist=Bo&artist_id=Bo&region=US&minute=2026-03-06"))
+                .isEqualTo(FANS);
+        assertThat(read("count", "artist=Ada&artist_id=a1&region=US&minute=2026-03-06"))
+                .isEqualTo(2 * FANS);
+        assertThat(read("change", "track=evening&first_plays_since=2026-03-06T21:00Z&since=6h"))
+                .isEqualTo(FANS);
+    }
+
+    @Test
+    @KnownBug(ids = "CR1", shownBy = "both days' releases")
+    void aLabelsFirstPlaysAcrossMidnightIncludeTheEarlierDaysReleases() {
+        assertThat(read("change", "label=Harbour&first_plays_since=release&since=6h"))
+                .as("both days' releases")
+                .isEqualTo(2 * FANS);
+    }
+
+    @Test
+    @KnownBug(ids = "CR2", shownBy = "the day before the id")
+    void anArtistWhoGetsAnIdKeepsHerEarlierDays() {
+        assertThat(read("count", "artist=Bo&region=US&minute=2026-03-06"))
+                .as("the day before the id")
+                .isEqualTo(FANS);
+    }
+
+    @Test
+    @KnownBug(ids = "CR3", shownBy = "an unwatched track")
+    void anUnwatchedTrackIsRefusedAlsoWithATime() {
+        assertThat(analyst.read("/v1/counts?track=own&first_plays_since=2026-03-06T21:00Z&minute=2026-03-06")
+                        .status())
+                .as("an unwatched track")
+                .isEqualTo(404);
+    }
+
+    @Test
+    @KnownBug(ids = "CR3", shownBy = "an artist who was added later")
+    void anArtistWhomTheDaysCatalogueLackedIsReadByHerTracks() {
+        assertThat(read("count", "artist=Di&region=US&minute=2026-03-06"))
+                .as("an artist who was added later")
+                .isEqualTo(FANS);
+    }
+
+    @Test
+    @KnownBug(ids = "CR4", shownBy = "a row with a rival's plays")
+    void aSharedArtistsRowStaysHiddenOnceTheRivalsTrackIsWithdrawn() {
+        assertThat(harbour.read("/v1/counts?artist=Ada&artist_id=a1&region=US&minute=2026-03-06")
+                        .status())
+                .as("a row with a rival's plays")
+                .isEqualTo(404);
+    }
+}
