@@ -2,7 +2,10 @@ package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
 import hushcount.bench.speed.ClusterTrial.Route;
+import hushcount.bench.speed.FlinkOrder.Job;
 import hushcount.bench.speed.Workload.Kind;
+import java.util.EnumMap;
+import java.util.Map;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,10 +28,12 @@ public final class PeerBenchmark implements Callable<Integer> {
         FLINK("flink_"),
         CAPPED("capped_"),
         HTTP("http_"),
+        KAFKA("kafka_"),
         HEAVY("heavy_"),
         FLINK_HEAVY("flink_heavy_"),
         FLINK_CAPPED("flink_capped_"),
-        FLINK_KAFKA("flink_kafka_");
+        FLINK_KAFKA("flink_kafka_"),
+        FLINK_DEDUP_HEAVY("flink_dedup_heavy_");
 
         private final String prefix;
 
@@ -36,6 +41,16 @@ public final class PeerBenchmark implements Callable<Integer> {
             this.prefix = prefix;
         }
     }
+
+    /** One case's events per CPU-second over another's. */
+    private record Ratio(String name, Case over, Case under) {}
+
+    private static final List<Ratio> RATIOS = List.of(
+            new Ratio("over_flink", Case.HUSHCOUNT, Case.FLINK),
+            new Ratio("heavy_over_flink", Case.HEAVY, Case.FLINK_HEAVY),
+            new Ratio("heavy_over_flink_dedup", Case.HEAVY, Case.FLINK_DEDUP_HEAVY),
+            new Ratio("http_over_java_client", Case.HTTP, Case.HUSHCOUNT),
+            new Ratio("kafka_over_java_client", Case.KAFKA, Case.HUSHCOUNT));
 
     @Mixin
     private SpeedOptions options = new SpeedOptions();
@@ -61,6 +76,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Figures figures = new Figures();
         Figures details = new Figures();
+        Map<Case, Double> rates = new EnumMap<>(Case.class);
         for (Case which : cases) {
             String name = which.name().toLowerCase(Locale.ROOT);
             System.err.println("Running the case " + name + ".");
@@ -71,6 +87,14 @@ public final class PeerBenchmark implements Callable<Integer> {
                             result.required("events_per_cpu_s").asLong())
                     .put(which.prefix + "max_lag_s", result.required("max_lag_s"));
             details.put(name, result);
+            rates.put(which, result.required("events_per_cpu_s").asDouble());
+        }
+        for (Ratio ratio : RATIOS) {
+            Double over = rates.get(ratio.over);
+            Double under = rates.get(ratio.under);
+            if (over != null && under != null) {
+                figures.put(ratio.name, over / under);
+            }
         }
         figures.put("offered_per_s", options.workload(minutes).eventsPerSecond())
                 .put("cores", SpeedOptions.CORES)
@@ -86,10 +110,12 @@ public final class PeerBenchmark implements Callable<Integer> {
             case CAPPED -> hushcount(workload.with(Kind.MOSTLY_CAPPED), Route.JAVA_CLIENT);
             case HEAVY -> hushcount(workload.with(Kind.HEAVY), Route.JAVA_CLIENT);
             case HTTP -> hushcount(workload, Route.HTTP);
-            case FLINK -> flink(workload, false);
-            case FLINK_CAPPED -> flink(workload.with(Kind.MOSTLY_CAPPED), false);
-            case FLINK_HEAVY -> flink(workload.with(Kind.HEAVY), false);
-            case FLINK_KAFKA -> flink(workload, true);
+            case FLINK -> inOwnJvm(workload, Job.FLINK_FROM_MEMORY);
+            case FLINK_CAPPED -> inOwnJvm(workload.with(Kind.MOSTLY_CAPPED), Job.FLINK_FROM_MEMORY);
+            case FLINK_HEAVY -> inOwnJvm(workload.with(Kind.HEAVY), Job.FLINK_FROM_MEMORY);
+            case FLINK_KAFKA -> inOwnJvm(workload, Job.FLINK_FROM_KAFKA);
+            case FLINK_DEDUP_HEAVY -> inOwnJvm(workload.with(Kind.HEAVY), Job.FLINK_FROM_KAFKA_WITHOUT_DUPLICATES);
+            case KAFKA -> inOwnJvm(workload, Job.HUSHCOUNT_FROM_KAFKA);
         };
     }
 
@@ -99,10 +125,10 @@ public final class PeerBenchmark implements Callable<Integer> {
         }
     }
 
-    private JsonNode flink(Workload workload, boolean kafka) throws IOException, InterruptedException {
+    private JsonNode inOwnJvm(Workload workload, Job job) throws IOException, InterruptedException {
         Path scratch = Files.createTempDirectory("hushcount-flink-");
         try {
-            return new FlinkOrder(workload, kafka, parallelism, scratch.toString()).run(flinkJava);
+            return new FlinkOrder(workload, job, parallelism, options.nodes(), scratch.toString()).run(flinkJava);
         } finally {
             Directories.deleteTree(scratch);
         }

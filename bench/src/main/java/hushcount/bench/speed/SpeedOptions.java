@@ -4,7 +4,6 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.generate.Amounts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.privacy.Parameters;
-import hushcount.server.settings.Settings;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 
@@ -32,12 +31,11 @@ final class SpeedOptions {
         return new Workload(rate, minutes, hot, Workload.Kind.COUNTED);
     }
 
-    /** A cluster as on real machines: TLS on every connection, and default settings but for the given ones. */
+    int nodes() {
+        return nodes;
+    }
+
     LocalCluster.Builder cluster(Parameters parameters) throws IOException {
-        Settings usual = Settings.DEFAULT;
-        return LocalCluster.temporary()
-                .nodes(nodes)
-                .tls()
-                .settings(new Settings(parameters, usual.lateness(), usual.earliness(), usual.retentionDays()));
+        return Workload.cluster(nodes, parameters);
     }
 }

@@ -8,6 +8,9 @@ import hushcount.generator.Traffic;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
+import hushcount.server.settings.Settings;
+import hushcount.cli.local.LocalCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -78,6 +81,15 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, Kin
         return hotShare > 0
                 ? Parameters.DEFAULT.withCaps(Caps.withDefaults(32 * 32, 32, null, null))
                 : Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed());
+    }
+
+    /** A cluster as on real machines: TLS on every connection, and default settings but for the given ones. */
+    public static LocalCluster.Builder cluster(int nodes, Parameters parameters) throws IOException {
+        Settings usual = Settings.DEFAULT;
+        return LocalCluster.temporary()
+                .nodes(nodes)
+                .tls()
+                .settings(new Settings(parameters, usual.lateness(), usual.earliness(), usual.retentionDays()));
     }
 
     Workload with(Kind other) {

@@ -18,7 +18,7 @@ import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
  * array is filled from its start, and a long one is a hash table, so that a heavy listener costs no long search.
  */
 @SuppressWarnings("NullAway.Init") // Flink calls open first.
-final class CapByListener extends RichFilterFunction<byte[]> {
+class CapByListener extends RichFilterFunction<byte[]> {
     private static final long serialVersionUID = 1;
     private static final long KEY_STATE = 0xFFFF;
     private static final int FIRST_SIZE = 8;
@@ -49,7 +49,7 @@ final class CapByListener extends RichFilterFunction<byte[]> {
             listeners.update(state);
         }
         long fingerprint =
-                SipHash.hash64(3, 4, record, Records.KEY_OFFSET, record.length - Records.KEY_OFFSET) & ~KEY_STATE;
+                SipHash.hash64(3, 4, record, Records.KEY_OFFSET, Records.KEY_LENGTH) & ~KEY_STATE;
         int slot = find(state, fingerprint);
         keyStates[0] = slot < state.length ? (int) (state[slot] & KEY_STATE) : 0;
         int minute = CountByKey.minuteOfDay(System.currentTimeMillis());

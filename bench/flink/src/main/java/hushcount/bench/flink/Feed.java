@@ -25,7 +25,15 @@ interface Feed extends AutoCloseable {
     void close();
 
     /** A feed gives no verdicts, so all that it takes is scored as counted. */
-    default Sender sender(Model model) {
+    default CompletableFuture<Verdicts> offerAsCounted(byte[][] records) throws InterruptedException {
+        Verdicts taken = new Verdicts(records.length);
+        for (int event = 0; event < taken.size(); event++) {
+            taken.set(event, Verdict.COUNTED);
+        }
+        return offer(records).thenApply(_ -> taken);
+    }
+
+    default Sender sender(Model model, boolean withIds) {
         TextBatch batch = new TextBatch(model);
         return new Sender() {
             @Override
@@ -35,11 +43,7 @@ interface Feed extends AutoCloseable {
 
             @Override
             public CompletableFuture<Verdicts> send() throws InterruptedException {
-                Verdicts taken = new Verdicts(batch.size());
-                for (int event = 0; event < taken.size(); event++) {
-                    taken.set(event, Verdict.COUNTED);
-                }
-                return offer(Records.drain(batch)).thenApply(_ -> taken);
+                return offerAsCounted(Records.drain(batch, withIds));
             }
         };
     }

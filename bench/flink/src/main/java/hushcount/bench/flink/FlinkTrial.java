@@ -40,13 +40,13 @@ public final class FlinkTrial {
     public static void main(String[] args) {
         FlinkOrder order = Json.MAPPER.readValue(args[0], FlinkOrder.class);
         int exitCode = 0;
-        try (Feed feed = order.kafka() ? new KafkaFeed(Path.of(order.scratch())) : new DirectFeed()) {
+        try (Feed feed = order.job().fedByKafka() ? new KafkaFeed(Path.of(order.scratch())) : new DirectFeed()) {
             JobClient job = submit(order, feed);
             if (!Deadline.after(PATIENCE).await(() -> job.getJobStatus().join() == JobStatus.RUNNING)) {
                 throw new Failure("the job did not start");
             }
             Deadline.sleep(SETTLING);
-            measure(order.workload(), feed);
+            measure(order.workload(), feed, order.job().dropsDuplicates());
             job.cancel().join();
         } catch (Exception e) {
             System.err.println("The Flink trial failed: " + Failure.describe(e));
@@ -79,19 +79,19 @@ public final class FlinkTrial {
         feed.source(job)
                 .setParallelism(Math.ceilDiv(order.parallelism(), 4))
                 .keyBy(Records::listener, Types.LONG)
-                .filter(new CapByListener(calibration))
+                .filter(order.job().dropsDuplicates() ? new CapNewByListener(calibration) : new CapByListener(calibration))
                 .keyBy(Records::key, Types.STRING)
                 .process(new CountByKey(new DayPlan(0, calibration, DaySecret.generate(new SecureRandom()))))
                 .sinkTo(new DiscardingSink<>());
         return job.executeAsync("private counts");
     }
 
-    private static void measure(Workload workload, Feed feed) throws IOException {
+    private static void measure(Workload workload, Feed feed, boolean withIds) throws IOException {
         Instant begin = Instant.now();
         Traffic traffic = workload.traffic(begin);
         int threads = LoadDriver.threadsFor(workload.eventsPerSecond());
         try (LoadDriver driver =
-                LoadDriver.start(traffic, Share.ALL, threads, begin, () -> feed.sender(traffic.model()))) {
+                LoadDriver.start(traffic, Share.ALL, threads, begin, () -> feed.sender(traffic.model(), withIds))) {
             Window window = Window.measure(driver, workload, new Processes(feed.processes()));
             long taken = driver.score().acknowledged();
             long unread = taken - Meters.judged();

@@ -25,6 +25,7 @@ import org.apache.flink.streaming.api.datastream.DataStreamSource;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -37,6 +38,7 @@ final class KafkaFeed implements Feed {
     private static final int PARTITIONS = 6;
     private static final Duration START_PATIENCE = Duration.ofMinutes(2);
     private static final String TOPIC = "events";
+    private static final String GROUP = "hushcount";
     private static final String CLUSTER_ID = "hushcount-bench-000000";
 
     private final int firstPort = FreePorts.find(BROKERS);
@@ -162,6 +164,20 @@ final class KafkaFeed implements Feed {
             var _ = producer.send(new ProducerRecord<>(TOPIC, record), onAnswer);
         }
         return taken;
+    }
+
+    /** The options with which {@code hushcount send} reads the topic. */
+    List<String> connectorOptions() {
+        return List.of("--kafka", bootstrap, "--topic", TOPIC, "--group", GROUP);
+    }
+
+    /** The records that {@code hushcount send} has committed as done. */
+    long committedByConnector() {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+            return join(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata()).values().stream()
+                    .mapToLong(OffsetAndMetadata::offset)
+                    .sum();
+        }
     }
 
     @Override
