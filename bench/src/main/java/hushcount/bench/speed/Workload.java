@@ -1,5 +1,6 @@
 package hushcount.bench.speed;
 
+import hushcount.cli.local.LocalCluster;
 import hushcount.generator.Model;
 import hushcount.generator.Pace;
 import hushcount.generator.Quirks;
@@ -9,7 +10,6 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.server.settings.Settings;
-import hushcount.cli.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

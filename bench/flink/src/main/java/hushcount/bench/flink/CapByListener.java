@@ -48,8 +48,7 @@ class CapByListener extends RichFilterFunction<byte[]> {
             state = new long[FIRST_SIZE];
             listeners.update(state);
         }
-        long fingerprint =
-                SipHash.hash64(3, 4, record, Records.KEY_OFFSET, Records.KEY_LENGTH) & ~KEY_STATE;
+        long fingerprint = SipHash.hash64(3, 4, record, Records.KEY_OFFSET, Records.KEY_LENGTH) & ~KEY_STATE;
         int slot = find(state, fingerprint);
         keyStates[0] = slot < state.length ? (int) (state[slot] & KEY_STATE) : 0;
         int minute = CountByKey.minuteOfDay(System.currentTimeMillis());

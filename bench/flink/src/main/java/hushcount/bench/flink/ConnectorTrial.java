@@ -83,7 +83,8 @@ public final class ConnectorTrial {
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment()
                 .putAll(Map.of(
-                        "HUSHCOUNT_URL", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(",")),
+                        "HUSHCOUNT_URL",
+                                cluster.urls().stream().map(URI::toString).collect(Collectors.joining(",")),
                         "HUSHCOUNT_TOKEN", cluster.token(Role.INGEST),
                         "HUSHCOUNT_CA", String.valueOf(Access.caFile(cluster.directory()))));
         return builder.start();

@@ -79,7 +79,10 @@ public final class FlinkTrial {
         feed.source(job)
                 .setParallelism(Math.ceilDiv(order.parallelism(), 4))
                 .keyBy(Records::listener, Types.LONG)
-                .filter(order.job().dropsDuplicates() ? new CapNewByListener(calibration) : new CapByListener(calibration))
+                .filter(
+                        order.job().dropsDuplicates()
+                                ? new CapNewByListener(calibration)
+                                : new CapByListener(calibration))
                 .keyBy(Records::key, Types.STRING)
                 .process(new CountByKey(new DayPlan(0, calibration, DaySecret.generate(new SecureRandom()))))
                 .sinkTo(new DiscardingSink<>());

@@ -38,7 +38,9 @@ final class Records {
             System.arraycopy(text, start + EventText.REGION_OFFSET, record, REGION_OFFSET, EventText.REGION_LENGTH);
             if (withIds) {
                 LittleEndian.putLong(
-                        record, ID_OFFSET, SipHash.hash64(5, 6, text, start + EventText.ID_OFFSET, EventText.UUID_LENGTH));
+                        record,
+                        ID_OFFSET,
+                        SipHash.hash64(5, 6, text, start + EventText.ID_OFFSET, EventText.UUID_LENGTH));
             }
             records[event] = record;
         }
