@@ -134,4 +134,35 @@ and two led none, and events had waited 396 s. Early on, the nodes without a lea
 **The second run's files were lost,** with those of a run of `bench/run recovery`: the rented machines were left unattended, and were taken back before anything was fetched. Fetch every few minutes.
 Both were started again, the day at a scale of 0.013, with the same question.
 
-In the third run (ae53e75b, 800,000 events a second), the node that led the controller and answered the conductor ran out of heap within four minutes, after offering its lead three times. It left no dump, so the next run should ask for one.
+**The third run finished with right counts** (ae53e75b, nine servers, scale 0.013, 800,000 events a second). It had 1.39 billion events, and 21,510 values agreed with the acknowledgements. All 233,024 read the same again.
+The node that led the controller and answered the conductor ran out of heap within four minutes, after offering its lead three times (H97). It left no dump, and nothing restarted it.
+
+| | Measured | Aim |
+|---|---|---|
+| Longest wait: the first hour, with no fault; a destroyed node; a zone cut off; all killed | 59; 2.3; 17; 42 s | ; 5; 10; 30 |
+| Counted, on only 23,000 tracks | 43% | 65% |
+| Turned `late` | 337,162 | None |
+| Useful share | 20.8% ± 0.6 | |
+
+**The fourth run, of `bench/run recovery` on six servers, was overloaded.** It filled them at 1.18 million events a second and then held 709,000, which nodes that led 1.3 to 1.7 GB could no longer take. A probe waited 14 s with no fault,
+and each step's backlog ran into the next. By the final report the waits were 105 s after a kill, 75 s after a kill in saturation, 68 s after a second fault, 109 s after a power cut, 97 s after a restart and 132 s in a drain.
+The published values were right, but **81.5 million events had no verdict** when the run ended. Take the held rate from the end of the filling, when the state is large.
+
+## A clock that waits for the producers
+
+The third run's late events were the conductor's doing. A producer sends events up to 50 minutes old, so ten minutes of the test clock make one late, and those passed in 8 s. The conductor let the producers fall 30 minutes behind, and
+took totals that stood still for 10 s for a lost node's, and forgave them. On a real clock, the run's longest wait of 59 s would have made no event late.
+
+| Option | Why not, or why |
+|---|---|
+| Less slack, still from the cluster's totals of verdicts | A killed node loses its totals, and that looks like a stall. A stalled shard among hundreds hardly shows in a sum. |
+| Stop the clock until every verdict has come | No stall could then make an event late, so the check would be empty. |
+| **Each producer tells the conductor its oldest unanswered minute, and the clock waits for that for at most a real minute** | Chosen. In a stall the clock runs at a real one's pace. Producers no longer poll the cluster for the time, and no longer make old events younger. |
+
+The conductor's answer also carries the rate, so a wrong guess at a cluster's speed can be mended while the run goes on.
+
+## A tenth for two days, with rollups
+
+**The question, written before the run.** Do the catalogue's rollups, the watch list and self-set caps of `examples/tidewell.toml` get through two days, a midnight with known keys, and the three faults, with right answers and a verdict for every event?
+What do they cost in processor, memory and disk? Four million such listeners need about a terabyte of disk, which one machine does not have. The 21 billion events must pass in an hour, at 50 times their own pace.
+That takes over 200 cores, so there are 108 servers of two cores: about as many as 4 GiB machines would have to be for this state.

@@ -6,6 +6,7 @@ import hushcount.cli.generate.Amounts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,11 +94,11 @@ public final class DayBenchmark implements Callable<Integer> {
         Path out = cluster.directory().resolve("results");
         String dir = "--dir=" + cluster.directory();
         List<String> shared = List.of(
-                dir, "--out=" + out, "--scale=" + scale, "--shape=" + shape, "--days=" + days, "--rate=" + rate);
+                dir, "--out=" + out, "--scale=" + scale, "--shape=" + shape, "--days=" + days, "--conductor=http://127.0.0.1:" + freePort());
         List<CompletableFuture<Integer>> producers = Stream.of("0/2", "1/2")
                 .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                 .toList();
-        CompletableFuture<Integer> conductor = start(new DayConductor(), shared, "--minute-ms=" + minuteMillis);
+        CompletableFuture<Integer> conductor = start(new DayConductor(), shared, "--rate=" + rate, "--minute-ms=" + minuteMillis);
         for (DayFault fault : faults) {
             CompletableFuture<Integer> due =
                     start(new DayAwait(), List.of(dir), String.valueOf(24 * (days - 1) + fault.hour));
@@ -115,7 +116,13 @@ public final class DayBenchmark implements Callable<Integer> {
         return DayReport.print(new RunFiles(out), new Figures().put("faults", faults));
     }
 
-    private static CompletableFuture<Integer> start(Callable<Integer> command, List<String> shared, String own) {
+    private static int freePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0)) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private static CompletableFuture<Integer> start(Callable<Integer> command, List<String> shared, String... own) {
         String[] arguments = Stream.concat(shared.stream(), Stream.of(own)).toArray(String[]::new);
         return CompletableFuture.supplyAsync(
                 () -> new CommandLine(command).execute(arguments),

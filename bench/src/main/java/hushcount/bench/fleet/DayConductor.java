@@ -8,6 +8,7 @@ import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.cli.generate.Amounts;
 import hushcount.generator.CatalogueLines;
 import hushcount.generator.Model;
 import hushcount.generator.Pace;
@@ -47,10 +48,21 @@ final class DayConductor implements Callable<Integer> {
     /** How many ended minutes may be unpublished or unread. */
     private static final int READER_SLACK = 4;
 
+    /** How many ended minutes may have events without a verdict. The oldest events are ten minutes from being late. */
+    private static final int PRODUCER_SLACK = 4;
+
+    private static final Duration PRODUCER_PATIENCE = Duration.ofMinutes(3);
     private static final Duration ARCHIVE_PATIENCE = Duration.ofMinutes(5);
 
     @Mixin
     private DayLoad load = new DayLoad();
+
+    @Option(
+            names = "--rate",
+            converter = Amounts.Quantity.class,
+            description = "The most events in a real second, from all producers. Waits mean little unless the cluster"
+                    + " can take more. Post another to the conductor's /rate to change it.")
+    private double rate = 1e9;
 
     @Option(names = "--minute-ms", description = "The least real time that a minute takes.")
     private int minuteMillis = 800;
@@ -92,15 +104,18 @@ final class DayConductor implements Callable<Integer> {
         }
         setClock(nodes, load.span().minute(-1));
         Analyst.await(nodes, load.span().minute(-2));
-        beganNanos = System.nanoTime();
         boolean finished = false;
-        try {
+        try (Producers producers = new Producers(load.conductor(), rate)) {
+            if (!producers.awaitAnswered(0, PRODUCER_PATIENCE)) {
+                throw new Failure("not every producer has called " + load.conductor());
+            }
+            beganNanos = System.nanoTime();
             FutureTask<Void> reading = new FutureTask<>(() -> {
                 read(nodes, analyst, polls);
                 return null;
             });
             Thread.ofPlatform().daemon().start(reading);
-            moveClock(nodes, traffic.pace(), reading);
+            moveClock(nodes, producers, traffic.pace(), reading);
             reading.get();
             awaitArchives(nodes);
             analyst.readAllAgain();
@@ -129,18 +144,20 @@ final class DayConductor implements Callable<Integer> {
         }
     }
 
-    private void moveClock(Nodes nodes, Pace pace, Future<Void> reading)
+    private void moveClock(Nodes nodes, Producers producers, Pace pace, Future<Void> reading)
             throws InterruptedException, ExecutionException {
-        Intake intake = new Intake(nodes, pace);
         setClock(nodes, load.span().first());
         long began = System.nanoTime();
         for (int minute = 0; minute < load.span().minutes(); minute++) {
-            long events = intake.due(minute + 1) - intake.due(minute);
-            long earliest = began + Math.max(minuteMillis * 1_000_000L, load.nanosFor(events));
+            producers.open(minute);
+            long events = pace.dueBefore(TimeUnit.MINUTES.toNanos(minute + 1))
+                    - pace.dueBefore(TimeUnit.MINUTES.toNanos(minute));
+            long earliest = began + Math.max(minuteMillis * 1_000_000L, (long) (events * 1e9 / producers.rate()));
             if (minute == load.span().minutes() - 1) {
-                intake.awaitEnd();
+                producers.awaitAnswered(minute + 1, PRODUCER_PATIENCE);
             } else {
-                intake.awaitCloseTo(minute);
+                // In a stall the clock slows to a real one's pace, so events turn late about when they would on a real day.
+                producers.awaitAnswered(minute - PRODUCER_SLACK, Duration.ofMinutes(1));
             }
             while (!slack.tryAcquire(1, TimeUnit.SECONDS)) {
                 if (reading.isDone()) {

@@ -6,6 +6,7 @@ import hushcount.generator.Pace;
 import hushcount.generator.Quirks;
 import hushcount.generator.Shape;
 import hushcount.generator.Traffic;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import picocli.CommandLine.Option;
@@ -36,11 +37,10 @@ final class DayLoad {
     private int days = 1;
 
     @Option(
-            names = "--rate",
-            converter = Amounts.Quantity.class,
-            description = "The most events in a real second, from all producers. Waits mean little unless the cluster"
-                    + " can take more.")
-    private double rate = 1e9;
+            names = "--conductor",
+            required = true,
+            description = "Where the conductor listens for the producers, such as http://driver:7800.")
+    private URI conductor = URI.create("");
 
     static Span span(int days) {
         return new Span(MIDNIGHT, days * DAY_MINUTES + MINUTES_AFTER, days * DAY_MINUTES - 1);
@@ -54,9 +54,8 @@ final class DayLoad {
         return days;
     }
 
-    /** The real time that so many events take at the run's rate. */
-    long nanosFor(long events) {
-        return (long) (events * 1e9 / rate);
+    URI conductor() {
+        return conductor;
     }
 
     Traffic traffic() {

@@ -1,24 +1,28 @@
 package hushcount.bench.fleet;
 
-import hushcount.bench.Latest;
+import hushcount.bench.fleet.ConductorLink.Orders;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.generate.Amounts;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
-import hushcount.generator.Quirks;
+import hushcount.generator.Pace;
 import hushcount.generator.Traffic;
 import hushcount.generator.load.ClientSender;
 import hushcount.generator.load.Sender;
 import hushcount.generator.load.Share;
-import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +30,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "produce", description = "Sends one producer's share of each minute as the cluster's clock enters it.")
 final class DayProducer implements Callable<Integer> {
-    private static final Duration CLOCK_PAUSE = Duration.ofMillis(150);
+    private static final Duration REPORT_PAUSE = Duration.ofMillis(150);
     private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
     private static final Duration DRAIN = Duration.ofMinutes(2);
     /** A producer that is behind the clock sends this much faster than the run's rate. */
@@ -46,7 +50,11 @@ final class DayProducer implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
-    private volatile Instant clock = Instant.EPOCH;
+    /** Where each batch without verdicts begins, among this producer's events. */
+    private final NavigableSet<Long> unanswered = new ConcurrentSkipListSet<>();
+
+    private volatile Orders orders = new Orders(-1, 0);
+    private volatile long sent;
     private long mostMinutesBehind;
     private long nextSendNanos = System.nanoTime();
 
@@ -59,18 +67,21 @@ final class DayProducer implements Callable<Integer> {
             List<RawCounts> raw) {}
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         Traffic traffic = load.traffic();
         Bookkeeper keeper = new Bookkeeper(new Sample(traffic), load.span());
-        HourlyVerdicts hourly = new HourlyVerdicts(load.span(), () -> clock);
+        HourlyVerdicts hourly = new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
         RawCounter raw = new RawCounter(Poll.ofDays(traffic, load.days()));
-        Nodes nodes = new Nodes(connection, Role.ANALYST, share.part());
         HushcountClient client = Clients.connect(connection, share);
-        CompletableFuture<Void> following = CompletableFuture.runAsync(() -> follow(nodes), Thread::startVirtualThread);
+        FutureTask<Void> following = new FutureTask<>(() -> {
+            follow(traffic.pace());
+            return null;
+        });
+        Thread.startVirtualThread(following);
         try {
             Sender sender = new ClientSender(client, traffic.model());
             produce(traffic, raw.around(keeper.around(hourly.around(sender))), following);
-            Deadline.after(DRAIN).await(() -> keeper.unanswered() == 0);
+            Deadline.after(DRAIN).await(following::isDone);
         } finally {
             client.abort();
             new RunFiles(out)
@@ -87,49 +98,56 @@ final class DayProducer implements Callable<Integer> {
         return 0;
     }
 
-    /** Ends with the run's last minute. */
-    private void follow(Nodes nodes) {
-        Span span = load.span();
-        while (clock.isBefore(span.minute(span.minutes() - 1))) {
-            nodes.ask(Latest::ask)
-                    .headers()
-                    .firstValue("Hushcount-Clock")
-                    .ifPresent(time -> clock = Instant.parse(time));
-            Deadline.sleep(CLOCK_PAUSE);
+    /** Ends once the conductor knows that every event has its verdict. */
+    private void follow(Pace pace) throws IOException, InterruptedException {
+        ConductorLink conductor = new ConductorLink(load.conductor(), share);
+        for (int answered = 0; answered < load.span().minutes(); Thread.sleep(REPORT_PAUSE)) {
+            answered = answeredMinutes(pace);
+            orders = conductor.report(answered);
         }
     }
 
-    private void produce(Traffic traffic, Sender sender, CompletableFuture<Void> following)
-            throws InterruptedException {
+    private int answeredMinutes(Pace pace) {
+        long unsent = sent; // Read first, since a batch is noted as unanswered before it counts as sent.
+        long oldest = Objects.requireNonNullElse(unanswered.ceiling(0L), unsent);
+        return oldest == share.countAmong(pace.events()) ? load.span().minutes() : minuteOf(pace, oldest);
+    }
+
+    private int minuteOf(Pace pace, long event) {
+        return (int) TimeUnit.NANOSECONDS.toMinutes(pace.dueNanos(share.index(event)));
+    }
+
+    private void produce(Traffic traffic, Sender sender, Future<Void> following)
+            throws InterruptedException, ExecutionException {
+        Pace pace = traffic.pace();
         Event event = new Event();
-        long events = share.countAmong(traffic.pace().events());
-        for (long sent = 0; sent < events; ) {
-            following.getNow(null); // Throws if the cluster is gone.
-            Instant now = clock;
-            Duration age = Duration.between(DayLoad.MIDNIGHT, now).plusMinutes(1);
-            long due = age.isPositive() ? share.countAmong(traffic.pace().dueBefore(age.toNanos())) : 0;
-            if (due <= sent) {
+        while (sent < share.countAmong(pace.events())) {
+            if (following.isDone()) {
+                following.get(); // Throws, since the conductor is gone.
+            }
+            int minute = orders.minute();
+            long first = sent;
+            long due = minute < 0 ? 0 : share.countAmong(pace.dueBefore(TimeUnit.MINUTES.toNanos(minute + 1)));
+            if (due <= first) {
                 Thread.sleep(IDLE_PAUSE);
                 continue;
             }
-            Duration behind = age.minusNanos(traffic.pace().dueNanos(share.index(sent)));
-            mostMinutesBehind = Math.max(mostMinutesBehind, behind.toMinutes());
-            // An hour passes in a minute, so a short stall would otherwise get events refused as late.
-            long oldest = now.minus(Quirks.USUAL.longestDelay()).toEpochMilli();
-            long last = Math.min(due, sent + Sender.MOST_EVENTS);
-            awaitTurn(last - sent);
-            for (; sent < last; sent++) {
-                traffic.read(share.index(sent), event);
-                event.makeNoOlderThan(oldest);
+            mostMinutesBehind = Math.max(mostMinutesBehind, minute - minuteOf(pace, first));
+            long end = Math.min(due, first + Sender.MOST_EVENTS);
+            awaitTurn(end - first);
+            for (long next = first; next < end; next++) {
+                traffic.read(share.index(next), event);
                 sender.add(event);
             }
-            var _ = sender.send();
+            unanswered.add(first);
+            sent = end;
+            var _ = sender.send().thenRun(() -> unanswered.remove(first));
         }
     }
 
     private void awaitTurn(long events) throws InterruptedException {
         TimeUnit.NANOSECONDS.sleep(nextSendNanos - System.nanoTime());
         nextSendNanos = Math.max(nextSendNanos, System.nanoTime() - BURST_NANOS)
-                + (long) (load.nanosFor(events * share.parts()) / CATCHING_UP);
+                + (long) (events * share.parts() * 1e9 / (orders.rate() * CATCHING_UP));
     }
 }
