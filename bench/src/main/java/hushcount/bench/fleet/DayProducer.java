@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
 final class DayProducer implements Callable<Integer> {
     private static final Duration REPORT_PAUSE = Duration.ofMillis(150);
     private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
+    private static final int NOT_READY = -1;
     private static final Duration DRAIN = Duration.ofMinutes(2);
     /** A producer that is behind the clock sends this much faster than the run's rate. */
     private static final double CATCHING_UP = 1.15;
@@ -72,9 +73,12 @@ final class DayProducer implements Callable<Integer> {
         Bookkeeper keeper = new Bookkeeper(new Sample(traffic), load.span());
         HourlyVerdicts hourly = new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
         RawCounter raw = new RawCounter(Poll.ofDays(traffic, load.days()));
+        ConductorLink conductor = new ConductorLink(load.conductor(), share);
+        // The conductor answers once the first day is planned. A client of before would ask for too few fields.
+        orders = conductor.report(NOT_READY);
         HushcountClient client = Clients.connect(connection, share);
         FutureTask<Void> following = new FutureTask<>(() -> {
-            follow(traffic.pace());
+            follow(conductor, traffic.pace());
             return null;
         });
         Thread.startVirtualThread(following);
@@ -99,8 +103,7 @@ final class DayProducer implements Callable<Integer> {
     }
 
     /** Ends once the conductor knows that every event has its verdict. */
-    private void follow(Pace pace) throws IOException, InterruptedException {
-        ConductorLink conductor = new ConductorLink(load.conductor(), share);
+    private void follow(ConductorLink conductor, Pace pace) throws IOException, InterruptedException {
         for (int answered = 0; answered < load.span().minutes(); Thread.sleep(REPORT_PAUSE)) {
             answered = answeredMinutes(pace);
             orders = conductor.report(answered);
