@@ -42,7 +42,8 @@ final class ConductorLink {
         Deadline deadline = Deadline.after(PATIENCE);
         while (true) {
             try {
-                String[] numbers = http.send(request, BodyHandlers.ofString()).body().split(" ", -1);
+                String[] numbers =
+                        http.send(request, BodyHandlers.ofString()).body().split(" ", -1);
                 return new Orders(Integer.parseInt(numbers[0]), Double.parseDouble(numbers[1]));
             } catch (IOException unreachable) {
                 if (deadline.passed()) {

@@ -94,11 +94,17 @@ public final class DayBenchmark implements Callable<Integer> {
         Path out = cluster.directory().resolve("results");
         String dir = "--dir=" + cluster.directory();
         List<String> shared = List.of(
-                dir, "--out=" + out, "--scale=" + scale, "--shape=" + shape, "--days=" + days, "--conductor=http://127.0.0.1:" + freePort());
+                dir,
+                "--out=" + out,
+                "--scale=" + scale,
+                "--shape=" + shape,
+                "--days=" + days,
+                "--conductor=http://127.0.0.1:" + freePort());
         List<CompletableFuture<Integer>> producers = Stream.of("0/2", "1/2")
                 .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                 .toList();
-        CompletableFuture<Integer> conductor = start(new DayConductor(), shared, "--rate=" + rate, "--minute-ms=" + minuteMillis);
+        CompletableFuture<Integer> conductor =
+                start(new DayConductor(), shared, "--rate=" + rate, "--minute-ms=" + minuteMillis);
         for (DayFault fault : faults) {
             CompletableFuture<Integer> due =
                     start(new DayAwait(), List.of(dir), String.valueOf(24 * (days - 1) + fault.hour));

@@ -156,7 +156,8 @@ final class DayConductor implements Callable<Integer> {
             if (minute == load.span().minutes() - 1) {
                 producers.awaitAnswered(minute + 1, PRODUCER_PATIENCE);
             } else {
-                // In a stall the clock slows to a real one's pace, so events turn late about when they would on a real day.
+                // In a stall the clock slows to a real one's pace, so events turn late about when they would on a real
+                // day.
                 producers.awaitAnswered(minute - PRODUCER_SLACK, Duration.ofMinutes(1));
             }
             while (!slack.tryAcquire(1, TimeUnit.SECONDS)) {

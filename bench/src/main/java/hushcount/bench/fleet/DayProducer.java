@@ -14,11 +14,10 @@ import hushcount.generator.load.Share;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -71,7 +70,8 @@ final class DayProducer implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Traffic traffic = load.traffic();
         Bookkeeper keeper = new Bookkeeper(new Sample(traffic), load.span());
-        HourlyVerdicts hourly = new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
+        HourlyVerdicts hourly =
+                new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
         RawCounter raw = new RawCounter(Poll.ofDays(traffic, load.days()));
         ConductorLink conductor = new ConductorLink(load.conductor(), share);
         // The conductor answers once the first day is planned. A client of before would ask for too few fields.
