@@ -1,5 +1,6 @@
 package hushcount.bench.speed;
 
+import java.util.ArrayList;
 import hushcount.bench.Figures;
 import hushcount.bench.Processes;
 import hushcount.cli.api.Access;
@@ -35,7 +36,7 @@ final class ClusterTrial implements AutoCloseable {
 
     private final Workload workload;
     private final LocalCluster cluster;
-    private final HushcountClient client;
+    private final List<HushcountClient> clients = new ArrayList<>();
     private final HttpClient http;
     private List<Tally.Row> tally = List.of();
 
@@ -45,17 +46,19 @@ final class ClusterTrial implements AutoCloseable {
         HTTP
     }
 
-    private ClusterTrial(Workload workload, LocalCluster cluster) throws IOException, InterruptedException {
+    private ClusterTrial(Workload workload, LocalCluster cluster, int producers) throws IOException, InterruptedException {
         this.workload = workload;
         this.cluster = cluster;
         cluster.awaitSettled();
         http = Api.httpClient(Access.caFile(cluster.directory()));
-        client = cluster.client().connect();
+        while (clients.size() < producers) {
+            clients.add(cluster.client().connect());
+        }
     }
 
     /** A cluster on the real clock, with real noise. */
     static ClusterTrial start(SpeedOptions options, Workload workload) throws IOException, InterruptedException {
-        return new ClusterTrial(workload, options.cluster(workload.parameters()).start());
+        return new ClusterTrial(workload, options.cluster(workload.parameters()).start(), options.producers());
     }
 
     /** Runs the workload, and checks the counts of every measured minute. */
@@ -126,7 +129,7 @@ final class ClusterTrial implements AutoCloseable {
                 .start();
         Traffic traffic = workload.traffic(Pace.steady(workload.eventsPerSecond() / 2, EXACT_RUN), TEST_CLOCK);
         Instant second = TEST_CLOCK.plus(Duration.ofMinutes(1));
-        try (ClusterTrial trial = new ClusterTrial(workload, cluster);
+        try (ClusterTrial trial = new ClusterTrial(workload, cluster, options.producers());
                 LoadDriver driver = trial.drive(traffic, Instant.now(), Route.JAVA_CLIENT)) {
             driver.awaitUntil(EXACT_RUN.dividedBy(2));
             cluster.setClock(second);
@@ -141,7 +144,7 @@ final class ClusterTrial implements AutoCloseable {
     private LoadDriver drive(Traffic traffic, Instant begin, Route route) {
         SSLSocketFactory tls = http.sslContext().getSocketFactory();
         Supplier<Sender> senders = () -> switch (route) {
-            case JAVA_CLIENT -> new ClientSender(client, traffic.model());
+            case JAVA_CLIENT -> new SendersInTurn(clients.stream().<Sender>map(client -> new ClientSender(client, traffic.model())).toList());
             case HTTP -> new HttpSender(tls, cluster.urls(), cluster.token(Role.INGEST), traffic.model());
         };
         return LoadDriver.start(
@@ -162,7 +165,7 @@ final class ClusterTrial implements AutoCloseable {
 
     @Override
     public void close() {
-        client.abort();
+        clients.forEach(HushcountClient::abort);
         http.shutdownNow();
         cluster.close();
     }

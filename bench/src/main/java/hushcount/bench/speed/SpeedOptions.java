@@ -24,11 +24,18 @@ final class SpeedOptions {
     @Option(names = "--nodes", description = "Node processes.")
     private int nodes = 3;
 
+    @Option(names = "--producers", description = "Java clients, which take the events in turn.")
+    private int producers = 1;
+
     Workload workload(int minutes) {
-        if (minutes < 1) {
-            throw new Failure("--minutes must be at least 1");
+        if (minutes < 1 || producers < 1) {
+            throw new Failure("--minutes and --producers must be at least 1");
         }
         return new Workload(rate, minutes, hot, Workload.Kind.COUNTED);
+    }
+
+    int producers() {
+        return producers;
     }
 
     int nodes() {
