@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardLane {
     private static final int LARGE_TRY_EVENTS = 4_096;
-    private static final int STREAM_EVENTS = 1_000;
-    private static final long STREAM_GAP_MILLIS = 160;
     private static final long STUCK_WAIT_MILLIS = 50;
 
     /** A batch in flight. An answer counts only while its attempt is the lane's current one. */
@@ -47,6 +45,7 @@ final class ShardLane {
     private final Stamper stamper;
     private final RunQueue waiting = new RunQueue();
     private final Window window = new Window();
+    private final Gathering gathering = new Gathering();
     private final Backoff backoff = new Backoff();
     private final StallWatch stall = new StallWatch();
     private Shard shard;
@@ -54,7 +53,6 @@ final class ShardLane {
     private int rotation;
     private int lastBatchEvents;
     private @Nullable Attempt attempt;
-    private long gatherUntilMillis;
 
     ShardLane(Shard shard, List<String> fields, Stamper stamper) {
         this.fields = fields;
@@ -92,7 +90,7 @@ final class ShardLane {
         return attempt == null
                 && !waiting.isEmpty()
                 && backoff.isOver(now)
-                && (now >= gatherUntilMillis || hasBacklog());
+                && (gathering.isOver(now) || hasBacklog());
     }
 
     /** Whether the next try is large, and waiting would not make it any larger. */
@@ -105,12 +103,13 @@ final class ShardLane {
     }
 
     void stopGathering() {
-        gatherUntilMillis = 0;
+        gathering.end();
     }
 
     /** Each event must have the lane's fields. */
     void add(PendingRun pending) {
         waiting.addLast(pending);
+        gathering.noteArrival(pending.owner.sentMillis);
     }
 
     /** Whether the lane can go on under a newer route. */
@@ -137,11 +136,8 @@ final class ShardLane {
     /** Events marked {@code retry} go to the back, where a listener that is being shed holds up nobody. */
     void finish(Attempt finished, Verdicts verdicts, long now) {
         attempt = null;
-        // A log entry costs the servers as much as thousands of events. So a busy lane whose caller did not wait
-        // for the answer rests up to twice as long as the answer took, which makes its next batch larger.
-        if (!waiting.isEmpty() && finished.batch.count() >= STREAM_EVENTS) {
-            gatherUntilMillis =
-                    Math.min(now + 2 * (now - finished.sentMillis), finished.sentMillis + STREAM_GAP_MILLIS);
+        if (!waiting.isEmpty()) {
+            gathering.begin(finished.batch.count(), finished.sentMillis, now);
         }
         finished.batch.judge(verdicts, waiting::addLast);
         if (verdicts.count(Verdict.RETRY) < verdicts.size()) {

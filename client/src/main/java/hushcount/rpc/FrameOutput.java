@@ -1,5 +1,8 @@
 package hushcount.rpc;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -70,8 +73,7 @@ final class FrameOutput {
     private boolean fill(ByteBuffer buffer) throws IOException {
         while (buffer.remaining() >= FrameInput.RECORD_BYTES) {
             if (isSpent()) {
-                Frame next = frames.get();
-                current = next == null ? IDLE : next.buffers();
+                current = takeFrames();
                 piece = 0;
             }
             if ((tls == null ? copy(buffer) : encrypt(tls, buffer)) == 0) {
@@ -79,6 +81,16 @@ final class FrameOutput {
             }
         }
         return true;
+    }
+
+    /** The pieces of the next frames. Small frames share a TLS record, since each record costs a kilobyte's work. */
+    private ByteBuffer[] takeFrames() {
+        List<ByteBuffer> pieces = new ArrayList<>();
+        Frame next;
+        for (int bytes = 0; bytes < FrameInput.RECORD_BYTES && (next = frames.get()) != null; bytes += next.size()) {
+            Collections.addAll(pieces, next.buffers());
+        }
+        return pieces.isEmpty() ? IDLE : pieces.toArray(new ByteBuffer[0]);
     }
 
     private boolean isSpent() {

@@ -67,7 +67,7 @@ final class Link {
         this.tls = tls;
         this.serving = serving;
         handshake = new Handshake(serving);
-        input = new FrameInput(channel, tls, this::flush);
+        input = new FrameInput(channel, tls, this::flushNow);
         output = new FrameOutput(channel, tls, this::nextFrame);
     }
 
@@ -223,7 +223,14 @@ final class Link {
         return frame;
     }
 
+    /** Writes what is queued, unless this thread holds a {@link Cork}. */
     void flush() {
+        if (!Cork.defers(this)) {
+            flushNow();
+        }
+    }
+
+    void flushNow() {
         synchronized (this) {
             if (writing) {
                 flushedMeanwhile = true;
@@ -282,7 +289,9 @@ final class Link {
         progressNanos = System.nanoTime();
         if ((ready & SelectionKey.OP_READ) != 0) {
             showLifeDuringSlowFrame();
-            input.read(buffers, Objects.requireNonNull(receiver));
+            try (Cork unused = Cork.hold()) {
+                input.read(buffers, Objects.requireNonNull(receiver));
+            }
         }
         synchronized (this) {
             if (!awaitingRoom) {

@@ -85,6 +85,26 @@ class DispatcherTest {
         assertThat(sim.now - answered).isBetween(outOfMemory ? 40L : 120L, outOfMemory ? 60L : 150L);
     }
 
+    @Test
+    void aSteadyStreamGoesInFewBatchesHoweverFastTheAnswersAre() {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        for (int millis = 0; millis < 4800; millis += 5) {
+            sim.send(100);
+            sim.run(5);
+        }
+
+        assertThat(sim.requests).isBetween(4800 / 170, 4800 / 150);
+    }
+
+    @Test
+    void callersThatWaitForTheirVerdictsAreNotHeldForAWholeGap() {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        sim.send(500);
+        sim.run(10);
+
+        assertThat(sim.await(sim.send(500))).isLessThan(70);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void aRefusedEventIsNeverCountedByATryThatWasHeldUp(int seed) {

@@ -82,6 +82,20 @@ class RpcTest {
     }
 
     @Test
+    void corkedCallsLeaveTogetherAndGetTheirOwnAnswers() {
+        awaitAnswer(connection);
+        List<CompletableFuture<byte[]>> answers;
+        try (Cork _ = Cork.hold()) {
+            answers = IntStream.range(0, 500)
+                    .mapToObj(size -> connection.call(ECHO, new byte[size], LONG))
+                    .toList();
+            assertThat(answers).noneMatch(CompletableFuture::isDone);
+        }
+
+        IntStream.range(0, 500).forEach(size -> assertThat(answers.get(size).join()).hasSize(size));
+    }
+
+    @Test
     void aHeldCallDelaysNoOtherAndSurvivesTheirTimeOuts() {
         CompletableFuture<byte[]> longPoll = connection.call(HOLD, HELLO, LONG);
         assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);

@@ -112,6 +112,10 @@ public final class DayKey {
         }
     }
 
+    public boolean isSameAs(DayKey other) {
+        return key.equals(other.key);
+    }
+
     /** The file's name is durable only once its folder is synced. */
     public void writeTo(Path file) throws IOException {
         write(file, content(true, key.getEncoded()), StandardOpenOption.WRITE, StandardOpenOption.CREATE);

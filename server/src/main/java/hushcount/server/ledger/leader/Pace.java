@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Spaces a shard's entries, since each costs Raft as much as thousands of events. A burst goes out at once; a steady
- * stream waits, so that its parts merge.
+ * stream waits, so that its parts merge. Its entries then leave on a beat that all of the node's shards share, so
+ * that they also share wake-ups, packets and commits of the file system's journal.
  */
 final class Pace {
     /** Just under the gap between heartbeats, so that a busy shard needs none. */
@@ -26,6 +27,7 @@ final class Pace {
     void sent(long nowNanos, int parts, long waitedNanos) {
         long rested = nowNanos - BURST * GAP_NANOS;
         boolean inVain = parts == 1 && waitedNanos > GAP_NANOS / 2;
-        nextNanos = inVain ? rested : Math.min(Math.max(nextNanos, rested), nowNanos) + GAP_NANOS;
+        long lastBeat = Math.floorDiv(Math.clamp(nextNanos, rested, nowNanos), GAP_NANOS) * GAP_NANOS;
+        nextNanos = inVain ? rested : lastBeat + GAP_NANOS;
     }
 }

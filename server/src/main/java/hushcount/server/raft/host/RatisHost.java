@@ -1,5 +1,6 @@
 package hushcount.server.raft.host;
 
+import hushcount.server.raft.run.AppenderThread;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.PeerMethod;
@@ -52,6 +53,7 @@ public final class RatisHost implements RaftHost {
     private final RaftMetrics metrics;
     private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
+    private final AppenderThread appenders = new AppenderThread();
     private final Semaphore snapshotTurn = new Semaphore(1);
     private final Semaphore restoreTurns = new Semaphore(Environment.SYSTEM.processors());
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
@@ -120,7 +122,7 @@ public final class RatisHost implements RaftHost {
             if (adoptsCopies) {
                 gate.adoptCopy();
             }
-            var parts = new ReplicaParts(link, files, gate, snapshotter, pool, restoreTurns);
+            var parts = new ReplicaParts(link, files, gate, snapshotter, pool, appenders, restoreTurns);
             replica = new RatisReplica(parts, machine, view, copier, metrics);
             replicas.put(groupId, replica);
             replica.supervisor().start();

@@ -1,5 +1,7 @@
 package hushcount.server.raft.log;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.ratis.util.function.CheckedSupplier;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import java.io.IOException;
@@ -25,6 +27,8 @@ final class DiskQueue {
     private boolean draining;
     private long roundBeganNanos;
     private volatile boolean ended;
+    /** The thread that will drain what it adds. */
+    private volatile @Nullable Thread volunteer;
 
     DiskQueue(LogFiles files, Tuning tuning, Executor pool, Health health, Runnable afterSync) {
         this.files = files;
@@ -36,11 +40,31 @@ final class DiskQueue {
 
     synchronized void add(CheckedConsumer<LogWriter, IOException> work, Runnable whenSynced) {
         waiting.add(new Task(work, whenSynced));
-        if (!draining) {
-            draining = true;
-            roundBeganNanos = System.nanoTime();
+        if (!Thread.currentThread().equals(volunteer) && claimDraining()) {
             pool.execute(this::drain);
         }
+    }
+
+    /** Runs an action that adds work, and then does that work itself, which saves waking a thread. One caller at a time. */
+    <T> T addAndDrain(CheckedSupplier<T, IOException> action) throws IOException {
+        volunteer = Thread.currentThread();
+        try {
+            return action.get();
+        } finally {
+            volunteer = null;
+            if (claimDraining()) {
+                drain();
+            }
+        }
+    }
+
+    private synchronized boolean claimDraining() {
+        if (draining || waiting.isEmpty()) {
+            return false;
+        }
+        draining = true;
+        roundBeganNanos = System.nanoTime();
+        return true;
     }
 
     /** Whether one round of work has been going on for so long. */

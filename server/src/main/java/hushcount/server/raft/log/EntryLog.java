@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import org.apache.ratis.util.function.CheckedSupplier;
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 
 import hushcount.server.raft.Health;
@@ -135,6 +136,17 @@ public final class EntryLog extends RaftLogBase {
         return slot != null && slot.cached == null && slot.header.getLogEntryBodyCase() == STATEMACHINELOGENTRY
                 ? LogSegment.outline(slot.header.getTerm(), at)
                 : read(at);
+    }
+
+    /** The whole entry if it is in memory, or else null. */
+    public @Nullable LogEntryProto cached(long at) {
+        Slot slot = index.get(at);
+        return slot == null ? null : slot.cached;
+    }
+
+    /** Runs an action that appends entries, and then writes them on the same thread, unless another is writing already. */
+    public <T> T appendAndWrite(CheckedSupplier<T, IOException> action) throws IOException {
+        return disk.addAndDrain(action);
     }
 
     /** The whole entry, or null if the log does not hold it. */

@@ -1,5 +1,7 @@
 package hushcount.server.raft.log;
 
+import org.jspecify.annotations.Nullable;
+import java.lang.ref.WeakReference;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DayKey;
 import hushcount.server.store.DayKeys;
@@ -14,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One log's key for each day. None is kept in memory: reading the file for each entry costs microseconds, and lets anyone
+ * One log's key for each day. The file is read for each entry, which costs microseconds and lets anyone
  * erase by destroying it. A destroyed key stands for all earlier days too, so their folders can go.
  */
 final class LogKeys {
@@ -22,6 +24,8 @@ final class LogKeys {
 
     private final Path directory;
     private final SecureRandom random;
+    /** Weak, so that a key stays in memory no longer than other garbage. */
+    private volatile WeakReference<@Nullable DayKey> lastUsed = new WeakReference<>(null);
 
     LogKeys(Path directory, SecureRandom random) {
         this.directory = directory;
@@ -43,7 +47,7 @@ final class LogKeys {
     /** The same, but a day without a sound key gets a new one. Entries under a lost key then read as damaged. */
     Optional<DayKey> toWrite(int day) throws IOException {
         try {
-            return toRead(day);
+            return toRead(day).map(this::withSpareCiphers);
         } catch (UnreadableFileException mayPass) {
             throw mayPass;
         } catch (DamagedFileException e) {
@@ -52,6 +56,16 @@ final class LogKeys {
             }
             return Optional.of(create(day));
         }
+    }
+
+    /** The same key as the last one comes with its ciphers, which cost more to make than an entry does to encrypt. */
+    private DayKey withSpareCiphers(DayKey read) {
+        DayKey last = lastUsed.get();
+        if (last != null && last.isSameAs(read)) {
+            return last;
+        }
+        lastUsed = new WeakReference<>(read);
+        return read;
     }
 
     Path fileOf(int day) {

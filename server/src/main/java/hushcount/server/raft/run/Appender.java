@@ -1,5 +1,8 @@
 package hushcount.server.raft.run;
 
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.util.LifeCycle;
+import java.util.function.Consumer;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.link.GroupLink;
@@ -29,9 +32,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's thread for one follower. It keeps one batch of entries in flight, and beside it one heartbeat on the control
+ * What a leader sends to one follower. It keeps one batch of entries in flight, and beside it one heartbeat on the control
  * lane, so that a slow disk or link does not look like a dead node. Only an answer to a batch raises the match index.
  * A heartbeat that is overdue makes room for the next, but its answer still counts.
+ *
+ * <p>It has no thread of its own. The node's {@link AppenderThread} sends, and an answer is taken by the thread that
+ * received it. So nothing here may block: entries that have left memory are read by the pool.
  */
 final class Appender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
@@ -45,11 +51,21 @@ final class Appender extends LogAppenderBase {
     private final long term;
     private final long heartbeatNanos;
     private final long answerNanos;
-    private final Semaphore wakeUps = new Semaphore(0);
-    /** A dozen at most, since they time out. */
-    private final Queue<Call> overdueHeartbeats = new ArrayDeque<>();
+    private final RaftRpcRequestProto route;
 
-    private @Nullable Call batch;
+    private volatile boolean stopped;
+    private volatile boolean woken;
+    private volatile long dueNanos = System.nanoTime();
+    private long steppedNanos = dueNanos;
+
+    /** A batch is being read from the disk, or awaits its answer. */
+    private boolean batchUnderWay;
+
+    /** No batch was answered since the last heartbeat. */
+    private boolean idle;
+    /** It sends nothing until the next step, because its own disk hangs or the last step failed. */
+    private boolean silenced;
+
     private @Nullable Call heartbeat;
     private long nextHeartbeatNanos = System.nanoTime();
     private volatile long announcedCommit = RaftLog.INVALID_LOG_INDEX;
@@ -63,6 +79,11 @@ final class Appender extends LogAppenderBase {
 
     /** If it succeeds, the follower holds the leader's log up to {@code lastIndex}. */
     private record Call(long lastIndex, long sentNanos, CompletableFuture<AppendEntriesReplyProto> reply) {}
+
+    private interface EntrySource<E extends Exception> {
+        @Nullable
+        LogEntryProto entryAt(long index) throws E;
+    }
 
     Appender(
             RaftServer.Division server,
@@ -78,44 +99,83 @@ final class Appender extends LogAppenderBase {
         this.change = change;
         this.stalls = stalls;
         this.node = follower.getId().toString();
+        this.route = parts.link().route(parts.link().self(), node);
         this.term = server.getInfo().getCurrentTerm();
         this.heartbeatNanos = parts.link().tuning().heartbeat().toNanos();
         this.answerNanos = parts.link().tuning().electionTimeout().toNanos();
     }
 
     @Override
-    public void run() throws InterruptedException {
+    public void start() {
         // Ratis admits a newcomer only after this; here, the match index alone says whether it has caught up.
         getFollower().setAttemptedToInstallSnapshot();
-        while (leads()) {
-            long beganNanos = System.nanoTime();
-            try {
-                stepAndWait();
-            } finally {
-                // A round takes a heartbeat at most, unless this node stalls.
-                stalls.waitedSince(beganNanos);
-            }
+        parts.appenders().add(this);
+    }
+
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        stopped = true;
+        parts.appenders().remove(this);
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    @Override
+    public void run() {
+        throw new UnsupportedOperationException("an appender has no thread of its own");
+    }
+
+    /** When {@link #sendWhatIsDue} must be called at the latest. */
+    long dueNanos() {
+        return dueNanos;
+    }
+
+    /** @param isBeat whether some group of this node is due to send a heartbeat */
+    synchronized void sendWhatIsDue(boolean isBeat) {
+        if (!woken && !isBeat) {
+            return;
+        }
+        woken = false;
+        // Steps are a heartbeat apart at most, unless this node stalls.
+        stalls.waitedSince(steppedNanos);
+        steppedNanos = System.nanoTime();
+        if (isBeat && idle && nextHeartbeatNanos - steppedNanos < heartbeatNanos * 3 / 4) {
+            nextHeartbeatNanos = steppedNanos;
+        }
+        whileLeading(this::step);
+    }
+
+    /** Every change of its state goes through here. */
+    private synchronized void whileLeading(Runnable action) {
+        if (!leads()) {
+            parts.appenders().remove(this);
+            return;
+        }
+        try {
+            action.run();
+        } catch (RuntimeException | Error e) {
+            recover(e);
+        }
+        long before = dueNanos;
+        long overdueNanos = heartbeat == null ? nextHeartbeatNanos : heartbeat.sentNanos() + answerNanos;
+        // An answer nearly always comes before the next heartbeat's time, and then need not wake the thread.
+        dueNanos = nextHeartbeatNanos > steppedNanos
+                ? nextHeartbeatNanos
+                : Math.min(overdueNanos, steppedNanos + heartbeatNanos);
+        if (dueNanos < before || (leads() && (isBatchDue() || (heartbeat == null && isCommitNews())))) {
+            wake();
         }
     }
 
-    private void stepAndWait() throws InterruptedException {
-        try {
-            step();
-        } catch (RaftLogIOException | RuntimeException e) {
-            // Not passed on, since Ratis would then treat the follower as a newcomer for the rest of the term.
-            recover(e);
-        }
-        long dueNanos = heartbeat == null ? nextHeartbeatNanos : heartbeat.sentNanos() + answerNanos;
-        if (wakeUps.tryAcquire(Math.min(dueNanos - System.nanoTime(), heartbeatNanos), TimeUnit.NANOSECONDS)) {
-            wakeUps.drainPermits();
-        }
+    private void wake() {
+        woken = true;
+        parts.appenders().wake();
     }
 
     /** Comes with every new entry and every commit. Ratis's own signal is lost when it comes before the wait. */
     @Override
     public void notifyLogAppender() {
         if (announcedCommit < lastUrgentIndex || (getRaftLog().isOpened() && hasAppendEntries())) {
-            wakeUps.release();
+            wake();
         }
     }
 
@@ -132,45 +192,47 @@ final class Appender extends LogAppenderBase {
     }
 
     private boolean leads() {
-        return health.isUp() && isRunning() && getServer().getInfo().getCurrentTerm() == term;
+        return !stopped && health.isUp() && isRunning() && getServer().getInfo().getCurrentTerm() == term;
     }
 
-    private void step() throws RaftLogIOException {
-        if (batch != null && batch.reply().isDone()) {
-            Call answered = batch;
-            batch = null;
-            batchAnswered(answered);
+    private void step() {
+        if (heartbeat != null && steppedNanos - heartbeat.sentNanos() >= answerNanos) {
+            heartbeat = null;
+            reviewNewcomer();
         }
-        takeHeartbeatAnswers();
         long match = getFollower().getMatchIndex();
-        if (ownDiskHangs(match)) {
-            nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
+        silenced = ownDiskHangs(match);
+        if (silenced) {
+            nextHeartbeatNanos = steppedNanos + heartbeatNanos;
             return;
         }
-        if (batch == null && !awaitingHeartbeat && match < getRaftLog().getNextIndex() - 1) {
-            sendBatch();
+        if (isBatchDue()) {
+            beginBatch();
         }
-        long commit = Math.min(getRaftLog().getLastCommittedIndex(), match);
-        boolean commitIsNews = announcedCommit < Math.min(commit, lastUrgentIndex);
-        if (heartbeat == null && (commitIsNews || System.nanoTime() >= nextHeartbeatNanos)) {
-            nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
-            announcedCommit = commit;
+        if (heartbeat == null && (isCommitNews() || steppedNanos >= nextHeartbeatNanos)) {
+            nextHeartbeatNanos = steppedNanos + heartbeatNanos;
+            announcedCommit = Math.min(getRaftLog().getLastCommittedIndex(), match);
+            idle = true;
             heartbeat = send(GroupLink.Method.HEARTBEAT, getPrevious(match + 1), List.of());
+            whenAnswered(heartbeat, this::heartbeatAnswered);
         }
     }
 
-    private void takeHeartbeatAnswers() {
-        while (!overdueHeartbeats.isEmpty() && overdueHeartbeats.peek().reply().isDone()) {
-            heartbeatAnswered(overdueHeartbeats.remove());
-        }
-        Call last = heartbeat;
-        if (last != null && last.reply().isDone()) {
-            heartbeat = null;
-            heartbeatAnswered(last);
-        } else if (last != null && System.nanoTime() - last.sentNanos() >= answerNanos) {
-            heartbeat = null;
-            overdueHeartbeats.add(last);
-            reviewNewcomer();
+    private boolean isBatchDue() {
+        return !silenced
+                && !batchUnderWay
+                && !awaitingHeartbeat
+                && getFollower().getMatchIndex() < getRaftLog().getNextIndex() - 1;
+    }
+
+    private boolean isCommitNews() {
+        long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+        return !silenced && announcedCommit < Math.min(commit, lastUrgentIndex);
+    }
+
+    private void whenAnswered(@Nullable Call call, Consumer<Call> action) {
+        if (call != null) {
+            var _ = call.reply().whenComplete((_, _) -> whileLeading(() -> action.accept(call)));
         }
     }
 
@@ -187,35 +249,71 @@ final class Appender extends LogAppenderBase {
                 && getServer().getRaftConf().getCurrentPeers().size() > 2;
     }
 
-    private void recover(Exception failure) throws InterruptedException {
+    /** Rests for a heartbeat. Ratis is not told, since it would treat the follower as a newcomer for the rest of the term. */
+    private void recover(Throwable failure) {
         if (leads()) {
             LOGGER.warn("Group {} cannot send entries to {}: {}", parts.link().groupId(), node, failure.toString());
             if (failure instanceof RaftLogIOException) {
                 // A snapshot from memory replaces the unreadable part of the log.
                 parts.snapshotter().request();
             }
-            awaitingHeartbeat = true;
-            TimeUnit.NANOSECONDS.sleep(heartbeatNanos);
         }
+        awaitingHeartbeat = true;
+        silenced = true;
+        nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
     }
 
-    private void sendBatch() throws RaftLogIOException {
+    private void beginBatch() {
         EntryLog log = (EntryLog) getRaftLog();
         long next = getFollower().getNextIndex();
         long end = log.getNextIndex();
-        TermIndex previous = getPrevious(next);
+        List<LogEntryProto> cached = gather(next, end, log::cached);
+        if (!cached.isEmpty() || next >= end) {
+            sendBatch(next, end, cached);
+            return;
+        }
+        parts.pool().execute(() -> {
+            Runnable outcome = readBatch(log, next, end);
+            whileLeading(() -> {
+                batchUnderWay = false;
+                outcome.run();
+            });
+        });
+        batchUnderWay = true;
+    }
+
+    /** Waits for the disk, and returns what is then to be done. */
+    private Runnable readBatch(EntryLog log, long next, long end) {
+        try {
+            List<LogEntryProto> entries = gather(next, end, log::read);
+            return () -> sendBatch(next, end, entries);
+        } catch (RaftLogIOException | RuntimeException | Error e) {
+            return () -> recover(e);
+        }
+    }
+
+    /** A batch's worth of entries from an index on, up to the first that the source lacks. */
+    private static <E extends Exception> List<LogEntryProto> gather(long next, long end, EntrySource<E> source)
+            throws E {
         List<LogEntryProto> entries = new ArrayList<>();
         for (long bytes = 0; next + entries.size() < end && bytes < BATCH_BYTES; ) {
-            LogEntryProto entry = log.read(next + entries.size());
+            LogEntryProto entry = source.entryAt(next + entries.size());
             if (entry == null) {
                 break;
             }
             entries.add(entry);
             bytes += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    private void sendBatch(long next, long end, List<LogEntryProto> entries) {
+        for (LogEntryProto entry : entries) {
             if (entry.getStateMachineLogEntry().getLogData().size() <= Replica.URGENT_ENTRY_BYTES) {
                 lastUrgentIndex = entry.getIndex();
             }
         }
+        TermIndex previous = getPrevious(next);
         if ((previous == null && next > 0) || (entries.isEmpty() && next < end)) {
             parts.link()
                     .offerSnapshot(
@@ -224,7 +322,9 @@ final class Appender extends LogAppenderBase {
             getFollower().setNextIndex(end);
             awaitingHeartbeat = true;
         } else {
-            batch = send(GroupLink.Method.APPEND, previous, entries);
+            Call batch = send(GroupLink.Method.APPEND, previous, entries);
+            batchUnderWay = true;
+            whenAnswered(batch, this::batchAnswered);
         }
     }
 
@@ -236,8 +336,7 @@ final class Appender extends LogAppenderBase {
             return null;
         }
         var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(parts.link().route(parts.link().self(), node).toBuilder()
-                        .setTimeoutMs(stalls.measured().toMillis()))
+                .setServerRequest(route.toBuilder().setTimeoutMs(stalls.measured().toMillis()))
                 .setLeaderTerm(term)
                 .setLeaderCommit(commit)
                 .setInitializing(isNewcomer())
@@ -253,11 +352,11 @@ final class Appender extends LogAppenderBase {
         if (method == GroupLink.Method.HEARTBEAT) {
             stalls.time(node, reply);
         }
-        var _ = reply.whenComplete((_, _) -> wakeUps.release());
         return new Call(lastIndex, now, reply);
     }
 
     private void batchAnswered(Call call) {
+        batchUnderWay = false;
         AppendEntriesReplyProto reply = fromFollower(call);
         if (reply == null) {
             awaitingHeartbeat = true;
@@ -265,6 +364,9 @@ final class Appender extends LogAppenderBase {
             getFollower().updateMatchIndex(call.lastIndex());
             getFollower().updateNextIndex(call.lastIndex() + 1);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+            // A busy group's next entry is often a moment late, and a heartbeat before it would double the messages.
+            nextHeartbeatNanos = Math.max(nextHeartbeatNanos, call.sentNanos() + heartbeatNanos * 5 / 4);
+            idle = false;
         } else {
             // A follower that sends the leader forwards and backwards in turn must not make it spin.
             awaitingHeartbeat = reply.getNextIndex() >= getFollower().getNextIndex();
@@ -273,6 +375,9 @@ final class Appender extends LogAppenderBase {
     }
 
     private void heartbeatAnswered(Call call) {
+        if (call.equals(heartbeat)) {
+            heartbeat = null;
+        }
         AppendEntriesReplyProto reply = fromFollower(call);
         if (reply == null || change.isCalledOff()) {
             reviewNewcomer();
@@ -281,7 +386,7 @@ final class Appender extends LogAppenderBase {
             return;
         }
         awaitingHeartbeat = false;
-        boolean current = batch == null && call.lastIndex() == getFollower().getMatchIndex();
+        boolean current = !batchUnderWay && call.lastIndex() == getFollower().getMatchIndex();
         if (current && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
             resumeAt(reply.getNextIndex());
         }
@@ -301,8 +406,8 @@ final class Appender extends LogAppenderBase {
         }
         AppendEntriesReplyProto reply = call.reply().join();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            // The inherited onFollowerTerm takes a lock, which a leader that steps down holds while it waits up to 5 s
-            // for this thread. This call only queues an event.
+            // The inherited onFollowerTerm takes Ratis's lock, which is held while a vote is synced.
+            // This call only queues an event.
             if (!getLeaderState().onFollowerTerm(getFollower(), reply.getTerm())) {
                 // Ratis ignores a newcomer's term, and a refusal within this term. Either would last for good.
                 long later = Math.max(reply.getTerm(), term + 1);

@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.standing.Membership;
@@ -71,8 +72,8 @@ public final class Inbox {
             throw new IOException("the previous entries are still being written");
         }
         try {
-            return division.getRaftServer()
-                    .appendEntriesAsync(keepingVoters(request))
+            return ((EntryLog) division.getRaftLog())
+                    .appendAndWrite(() -> passToRatis(keepingVoters(request)))
                     .whenComplete((_, _) -> batchTurn.release())
                     .thenApply(reply -> confirmed(request, reply));
         } catch (IOException | RuntimeException e) {
@@ -90,6 +91,9 @@ public final class Inbox {
         List<LogEntryProto> entries = request.getEntriesList();
         RaftLog log = division.getRaftLog();
         long lastChange = division.getRaftConf().getLogEntryIndex();
+        if (entries.isEmpty() || entries.getFirst().getIndex() > lastChange) {
+            return request;
+        }
         List<TermIndex> held = entries.stream()
                 .map(TermIndex::valueOf)
                 .takeWhile(entry -> entry.getIndex() <= lastChange && entry.equals(log.getTermIndex(entry.getIndex())))
@@ -109,7 +113,13 @@ public final class Inbox {
             return depose(later.getAsLong());
         }
         noteAllowance(request);
-        return division.getRaftServer().appendEntriesAsync(request);
+        return passToRatis(request);
+    }
+
+    /** To the division itself, since the server in front of it would only look the group up again. */
+    private CompletableFuture<AppendEntriesReplyProto> passToRatis(AppendEntriesRequestProto request)
+            throws IOException {
+        return ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
     }
 
     private void noteAllowance(AppendEntriesRequestProto request) {

@@ -90,14 +90,13 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         return reply.toBuilder().clearShouldShutdown().clearLastEntry().build();
     }
 
+    /** Does not wait, since the thread that takes a follower's answer may call it. Ratis only logs the reply. */
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return await(send(
-                GroupLink.Method.TAKE_OVER,
-                request.getServerRequest(),
-                request,
-                StartLeaderElectionReplyProto.parser()));
+        var _ = send(
+                GroupLink.Method.TAKE_OVER, request.getServerRequest(), request, StartLeaderElectionReplyProto.parser());
+        return StartLeaderElectionReplyProto.getDefaultInstance();
     }
 
     @Override

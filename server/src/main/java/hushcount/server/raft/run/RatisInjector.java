@@ -1,5 +1,8 @@
 package hushcount.server.raft.run;
 
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import org.apache.ratis.util.JvmPauseMonitor;
+import java.util.function.Supplier;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
@@ -74,6 +77,40 @@ final class RatisInjector {
             return timeouts;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis holds its time-outs differently", e);
+        }
+    }
+
+    /**
+     * For a division that has not started yet. It will answer an append on the thread that synced it, and look for commits
+     * only when there are any.
+     */
+    static void spareWakeUps(RaftServer.Division division) {
+        try {
+            field(division, "serverExecutor").set(division, MoreExecutors.newDirectExecutorService());
+            Object state = field(division, "state").get(division);
+            Field updater = field(state, "stateMachineUpdater");
+            var original = (Supplier<?>) updater.get(state);
+            updater.set(state, MemoizedSupplier.valueOf(() -> withCommitSignal(original.get())));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its threads differently", e);
+        }
+    }
+
+    private static Object withCommitSignal(Object updater) {
+        try {
+            field(updater, "awaitForSignal").set(updater, new CommitSignal());
+            return updater;
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis waits for commits differently", e);
+        }
+    }
+
+    /** Ends a started server's thread that watches for pauses of the process, on which {@link RatisSettings} lets it not act. */
+    static void stopPauseMonitor(RaftServer server) {
+        try {
+            ((JvmPauseMonitor) field(server, "pauseMonitor").get(server)).stop();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis watches for pauses differently", e);
         }
     }
 

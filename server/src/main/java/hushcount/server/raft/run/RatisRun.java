@@ -88,7 +88,9 @@ public final class RatisRun implements MachineDriver.Run {
             this.log = RatisInjector.plugLogInto(division, parts, health);
             this.timeouts = RatisInjector.plugTimeoutsInto(division, link.tuning());
             RatisInjector.setElectionsPaused(division, true);
+            RatisInjector.spareWakeUps(division);
             server.start();
+            RatisInjector.stopPauseMonitor(server);
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;

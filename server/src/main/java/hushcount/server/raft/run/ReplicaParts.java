@@ -9,7 +9,7 @@ import java.util.concurrent.Semaphore;
 /**
  * What a replica keeps from one run to the next.
  *
- * @param restoreTurns shared by the node's replicas, like the pool
+ * @param restoreTurns shared by the node's replicas, like the pool and the appenders' thread
  */
 public record ReplicaParts(
         GroupLink link,
@@ -17,4 +17,5 @@ public record ReplicaParts(
         Gate gate,
         Snapshotter snapshotter,
         Executor pool,
+        AppenderThread appenders,
         Semaphore restoreTurns) {}
