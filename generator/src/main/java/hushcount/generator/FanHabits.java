@@ -1,5 +1,6 @@
 package hushcount.generator;
 
+import hushcount.generator.Taste.Source;
 import java.util.List;
 
 /**
@@ -7,10 +8,7 @@ import java.util.List;
  * popular tracks first, and a radio begins with a hit and wanders off. So whatever treats the start of a session better
  * than its end treats some tracks better than others, which {@link QueueHabits} hides.
  */
-final class FanHabits implements Habits {
-    private static final int PLAYLIST_TRACKS = 50;
-    private static final int PLAYLISTS = 200_000;
-    private static final double LOCAL_PLAYLIST_SHARE = 0.6;
+final class FanHabits implements Habits, Taste.Chart {
     private static final double SHUFFLED_SHARE = 0.15;
     /** Each place of a playlist gets another track this often. */
     private static final int PLAYLIST_PLACE_DAYS = 60;
@@ -20,31 +18,17 @@ final class FanHabits implements Habits {
     /** From this place of a queue on, tracks come from the whole chart. */
     private static final int OPENING_PLACES = 12;
 
-    private static final int FAVOURITES = 60;
-    private static final double FAVOURITE_ALBUM_SHARE = 0.4;
     private static final double WORLD_SHARE = 0.5;
     private static final double LARGEST_HIT_SHARE = 0.004;
-    /** The last draw is kept whatever its appeal. */
-    private static final int MOST_DRAWS = 16;
-
-    private enum Source {
-        CHART,
-        FAVOURITES,
-        PLAYLISTS
-    }
 
     private final Shape.Queues shares;
     private final double favouriteShare;
-    private final Audience audience;
     private final Catalogue catalogue;
-    private final long tasteSeed;
-    private final long playlistSeed;
-    private final Appeal appeal;
+    private final Taste taste;
     private final Fans fans;
     /** Old tracks that take off with no announcement. */
     private final Releases hits;
 
-    private final Curve playlistRank = Curve.logNormal(600, 2.8, 1, PLAYLISTS);
     final Discography discography;
     final List<Course> courses;
 
@@ -57,12 +41,9 @@ final class FanHabits implements Habits {
             long tasteSeed,
             long releaseSeed) {
         this.shares = shares;
-        this.audience = audience;
         this.catalogue = catalogue;
-        this.tasteSeed = tasteSeed;
         favouriteShare = shape.favouriteShare();
-        playlistSeed = Dice.roll(releaseSeed, -1);
-        appeal = new Appeal(Dice.roll(releaseSeed, -2));
+        taste = new Taste(audience, this, tasteSeed, releaseSeed);
         discography = new Discography(catalogue.reservedTrack() + 1, Dice.roll(releaseSeed, -3));
         fans = new Fans(discography, audience, Dice.roll(releaseSeed, -4));
         hits = new Releases(shape.tracks(), releaseSeed, LARGEST_HIT_SHARE, Discography.RELEASE_LIFE_DAYS);
@@ -105,11 +86,11 @@ final class FanHabits implements Habits {
         int album = fans.albumOf(listener, region, session, start);
         if (album == Fans.NONE) {
             if (course.loops() || kind >= 1 - favouriteShare) {
-                return draw(Source.FAVOURITES, 1, listener, region, start, choice);
+                return taste.draw(Source.FAVOURITES, 1, listener, region, start, choice);
             }
             if (kind < shares.albums()) {
-                Source source = Dice.unit(opening) < FAVOURITE_ALBUM_SHARE ? Source.FAVOURITES : Source.CHART;
-                album = discography.albumOf(draw(source, 1, listener, region, start, opening));
+                Source source = Dice.unit(opening) < Taste.FAVOURITE_ALBUM_SHARE ? Source.FAVOURITES : Source.CHART;
+                album = discography.albumOf(taste.draw(source, 1, listener, region, start, opening));
             }
         }
         if (album != Fans.NONE && place < discography.length(album)) {
@@ -119,41 +100,23 @@ final class FanHabits implements Habits {
         if (hit != Releases.NONE) {
             return hit;
         }
-        if (album == Fans.NONE && kind < shares.albums() + shares.playlists() && place < PLAYLIST_TRACKS) {
-            int playlist = draw(Source.PLAYLISTS, 1, listener, region, start, opening);
+        if (album == Fans.NONE && kind < shares.albums() + shares.playlists() && place < Taste.PLAYLIST_TRACKS) {
+            int playlist = taste.draw(Source.PLAYLISTS, 1, listener, region, start, opening);
             boolean shuffled = Dice.unit(opening) < SHUFFLED_SHARE;
-            return trackOfPlaylist(playlist, shuffled ? Dice.below(choice, PLAYLIST_TRACKS) : place, region, start);
+            return trackOfPlaylist(
+                    playlist, shuffled ? Dice.below(choice, Taste.PLAYLIST_TRACKS) : place, region, start);
         }
         // A radio, which also takes over when an album or a playlist has ended.
-        return draw(Source.CHART, partOfChartAt(place), listener, region, start, choice);
+        return taste.draw(Source.CHART, partOfChartAt(place), listener, region, start, choice);
     }
 
-    /** A track, or from {@link Source#PLAYLISTS} a playlist, which has passed the test of its {@link Appeal}. */
-    private int draw(Source source, double partOfChart, int listener, int region, int start, long seed) {
-        double activity = audience.activityOf(listener, region);
-        int localHour = Regions.localHour(region, Math.floorDiv(start, 60));
-        int day = Math.floorDiv(start, Model.DAY_MINUTES);
-        boolean own = source == Source.FAVOURITES;
-        for (int draw = 1; ; draw++) {
-            long bits = Dice.roll(seed, draw);
-            int item = switch (source) {
-                case CHART -> chartTrack(region, partOfChart, bits);
-                case FAVOURITES -> favourite(listener, region, Dice.unit(bits));
-                case PLAYLISTS -> playlist(region, bits);
-            };
-            int whole = source == Source.PLAYLISTS ? ~item : discography.albumOf(item);
-            if (draw == MOST_DRAWS || appeal.keeps(whole, activity, own, region, localHour, day, Dice.roll(bits, 0))) {
-                return item;
-            }
-        }
+    @Override
+    public int albumOf(int track) {
+        return discography.albumOf(track);
     }
 
-    private int favourite(int listener, int region, double unit) {
-        long bits = Dice.roll(Dice.roll(tasteSeed, listener), (int) (unit * unit * unit * FAVOURITES));
-        return chartTrack(region, 1, bits);
-    }
-
-    private int chartTrack(int region, double partOfChart, long bits) {
+    @Override
+    public int chartTrack(int region, double partOfChart, long bits) {
         return chartTrack(Dice.unit(Dice.roll(bits, -1)) < WORLD_SHARE, region, partOfChart, bits);
     }
 
@@ -170,16 +133,11 @@ final class FanHabits implements Habits {
         return Math.min(1, OPENING_PART + (1 - OPENING_PART) * place / OPENING_PLACES);
     }
 
-    /** The world's playlists are numbered first, and then each region's own. */
-    private int playlist(int region, long bits) {
-        int first = Dice.spare(bits) < LOCAL_PLAYLIST_SHARE ? (region + 1) * PLAYLISTS : 0;
-        return first + (int) playlistRank.at(Dice.unit(bits)) - 1;
-    }
-
     private int trackOfPlaylist(int playlist, int place, int region, int start) {
-        long bits = Dice.roll(Dice.roll(playlistSeed, playlist), place);
-        int day = Math.floorDiv(start, Model.DAY_MINUTES);
-        int edition = Math.floorDiv(day + Dice.below(bits, PLAYLIST_PLACE_DAYS), PLAYLIST_PLACE_DAYS);
-        return chartTrack(playlist < PLAYLISTS, region, partOfChartAt(place), Dice.roll(bits, edition));
+        return chartTrack(
+                Taste.isWorldwide(playlist),
+                region,
+                partOfChartAt(place),
+                taste.choiceAt(playlist, place, start, PLAYLIST_PLACE_DAYS));
     }
 }

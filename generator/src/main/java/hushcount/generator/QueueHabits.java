@@ -1,52 +1,44 @@
 package hushcount.generator;
 
+import hushcount.generator.Taste.Source;
 import java.util.List;
 
 /**
  * A session plays a queue: albums or a shared playlist in order, the listener's favourites shuffled, or a radio of
  * single tracks. What gets into the queue depends on its {@link Appeal}.
  */
-final class QueueHabits implements Habits {
+final class QueueHabits implements Habits, Taste.Chart {
     private static final int ALBUM_TRACKS = 10;
-    private static final int PLAYLIST_TRACKS = 50;
-    private static final int PLAYLISTS = 200_000;
-    private static final double LOCAL_PLAYLIST_SHARE = 0.6;
     private static final double PLAYLIST_FROM_THE_TOP_SHARE = 0.5;
     /** Each place of a playlist gets another track this often. */
     private static final int PLAYLIST_PLACE_DAYS = 400;
 
-    private static final int FAVOURITES = 60;
-    private static final double FAVOURITE_ALBUM_SHARE = 0.4;
     /** Added to the charts' own mix, so that countries share some of their top ten. */
     private static final double WORLD_SHARE = 0.6;
 
     private static final double LARGEST_HIT_SHARE = 0.004;
     private static final int HIT_LIFE_DAYS = 8;
-    /** The last draw is kept whatever its appeal. */
-    private static final int MOST_DRAWS = 16;
 
     private enum Queue {
-        ALBUMS(0.2),
-        PLAYLIST(0.42),
-        FAVOURITES(0.3),
-        RADIO(0.45);
+        ALBUMS(Source.CHART, 0.2),
+        PLAYLIST(Source.PLAYLISTS, 0.42),
+        FAVOURITES(Source.FAVOURITES, 0.3),
+        RADIO(Source.CHART, 0.45);
 
+        final Source source;
         final double skipShare;
 
-        Queue(double skipShare) {
+        Queue(Source source, double skipShare) {
+            this.source = source;
             this.skipShare = skipShare;
         }
     }
 
     private final Shape.Queues shares;
     private final double favouriteShare;
-    private final Audience audience;
     private final Catalogue catalogue;
-    private final long tasteSeed;
-    private final long playlistSeed;
-    private final Appeal appeal;
+    private final Taste taste;
     private final Releases releases;
-    private final Curve playlistRank = Curve.logNormal(600, 2.8, 1, PLAYLISTS);
     private final Scripts[] scripts = new Scripts[Queue.values().length];
     /** Track t belongs to album t modulo this, so that an album has one track of each tenth of the chart. */
     private final int albums;
@@ -60,12 +52,9 @@ final class QueueHabits implements Habits {
             long tasteSeed,
             long releaseSeed) {
         this.shares = shares;
-        this.audience = audience;
         this.catalogue = catalogue;
-        this.tasteSeed = tasteSeed;
         favouriteShare = shape.favouriteShare();
-        playlistSeed = Dice.roll(releaseSeed, -1);
-        appeal = new Appeal(Dice.roll(releaseSeed, -2));
+        taste = new Taste(audience, this, tasteSeed, releaseSeed);
         releases = new Releases(shape.tracks(), releaseSeed, LARGEST_HIT_SHARE, HIT_LIFE_DAYS);
         albums = shape.tracks() / ALBUM_TRACKS;
         for (Queue queue : Queue.values()) {
@@ -99,8 +88,8 @@ final class QueueHabits implements Habits {
         int place = scriptsOf(queue).queuePlace(session, position);
         if (queue == Queue.ALBUMS) {
             long bits = Dice.roll(~session, place / ALBUM_TRACKS);
-            Queue source = Dice.unit(bits) < FAVOURITE_ALBUM_SHARE ? Queue.FAVOURITES : queue;
-            return draw(source, listener, region, start, bits) % albums + place % ALBUM_TRACKS * albums;
+            Source source = Dice.unit(bits) < Taste.FAVOURITE_ALBUM_SHARE ? Source.FAVOURITES : Source.CHART;
+            return taste.draw(source, 1, listener, region, start, bits) % albums + place % ALBUM_TRACKS * albums;
         }
         long choice = Dice.roll(~session, place);
         int hit = queue == Queue.FAVOURITES ? Releases.NONE : releases.chosen(start, Dice.roll(choice, -1));
@@ -108,58 +97,33 @@ final class QueueHabits implements Habits {
             return hit;
         }
         if (queue != Queue.PLAYLIST) {
-            return draw(queue, listener, region, start, choice);
+            return taste.draw(queue.source, 1, listener, region, start, choice);
         }
         long entry = Dice.roll(~session, -1);
         if (Dice.spare(entry) >= PLAYLIST_FROM_THE_TOP_SHARE) {
-            place += Dice.below(entry, PLAYLIST_TRACKS);
+            place += Dice.below(entry, Taste.PLAYLIST_TRACKS);
         }
-        int playlist = draw(queue, listener, region, start, Dice.roll(~session, -2 - place / PLAYLIST_TRACKS));
-        return trackOfPlaylist(playlist, place % PLAYLIST_TRACKS, region, start);
+        int playlist = taste.draw(
+                queue.source, 1, listener, region, start, Dice.roll(~session, -2 - place / Taste.PLAYLIST_TRACKS));
+        return trackOfPlaylist(playlist, place % Taste.PLAYLIST_TRACKS, region, start);
     }
 
-    /** A track, or for {@link Queue#PLAYLIST} a playlist. */
-    private int draw(Queue queue, int listener, int region, int start, long seed) {
-        double activity = audience.activityOf(listener, region);
-        int localHour = Regions.localHour(region, Math.floorDiv(start, 60));
-        int day = Math.floorDiv(start, Model.DAY_MINUTES);
-        boolean own = queue == Queue.FAVOURITES;
-        for (int draw = 1; ; draw++) {
-            long bits = Dice.roll(seed, draw);
-            int item = switch (queue) {
-                case ALBUMS, RADIO -> chartTrack(region, bits);
-                case FAVOURITES -> favourite(listener, region, Dice.unit(bits));
-                case PLAYLIST -> playlist(region, bits);
-            };
-            int whole = queue == Queue.PLAYLIST ? ~item : item % albums;
-            if (draw == MOST_DRAWS || appeal.keeps(whole, activity, own, region, localHour, day, Dice.roll(bits, 0))) {
-                return item;
-            }
-        }
+    @Override
+    public int albumOf(int track) {
+        return track % albums;
     }
 
-    private int favourite(int listener, int region, double unit) {
-        return chartTrack(region, Dice.roll(Dice.roll(tasteSeed, listener), (int) (unit * unit * unit * FAVOURITES)));
-    }
-
-    private int chartTrack(int region, long bits) {
+    /** These listeners always draw from the whole chart. */
+    @Override
+    public int chartTrack(int region, double partOfChart, long bits) {
         return Dice.unit(Dice.roll(bits, -1)) < WORLD_SHARE
                 ? catalogue.worldTrack(bits)
                 : catalogue.knownTrack(region, bits);
     }
 
-    /** The world's playlists are numbered first, and then each region's own. */
-    private int playlist(int region, long bits) {
-        int first = Dice.spare(bits) < LOCAL_PLAYLIST_SHARE ? (region + 1) * PLAYLISTS : 0;
-        return first + (int) playlistRank.at(Dice.unit(bits)) - 1;
-    }
-
     private int trackOfPlaylist(int playlist, int place, int region, int start) {
-        long bits = Dice.roll(Dice.roll(playlistSeed, playlist), place);
-        int edition = Math.floorDiv(
-                Math.floorDiv(start, Model.DAY_MINUTES) + Dice.below(bits, PLAYLIST_PLACE_DAYS), PLAYLIST_PLACE_DAYS);
-        long choice = Dice.roll(bits, edition);
-        return playlist < PLAYLISTS ? catalogue.worldTrack(choice) : catalogue.knownTrack(region, choice);
+        long choice = taste.choiceAt(playlist, place, start, PLAYLIST_PLACE_DAYS);
+        return Taste.isWorldwide(playlist) ? catalogue.worldTrack(choice) : catalogue.knownTrack(region, choice);
     }
 
     private Queue queueOf(long session) {

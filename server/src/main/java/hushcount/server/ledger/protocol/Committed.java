@@ -6,11 +6,9 @@ import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
-import hushcount.server.ledger.state.Fence;
-import hushcount.server.ledger.state.Outflow;
+import hushcount.server.ledger.state.ShardState;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.shuffle.outbox.Chunk;
-import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What every copy of a shard makes of the committed log, apart from its listeners, which go to the copy's files. The same
  * entries give the same chunks on every copy, byte for byte. Not thread-safe.
  */
-public final class Committed {
+public final class Committed extends ShardState {
     /** Effects for the copy's files. */
     public record DayEffects(int day, Calibration calibration, Effects effects) {}
 
@@ -37,40 +35,27 @@ public final class Committed {
      */
     public record Outcome(List<Chunk> chunks, @Nullable Child child, List<DayEffects> effects, int firstWholeDay) {}
 
-    private final Genesis genesis;
-    private final Outflow outflow;
-    private final Fence fence;
     private final RowChecker rows;
     private Position position;
-    private Standing standing;
 
-    private Committed(Genesis genesis, Position position, Standing standing, Outflow outflow, Fence fence) {
-        this.genesis = genesis;
+    private Committed(Position position, ShardState parts) {
+        super(parts);
         this.position = position;
-        this.standing = standing;
-        this.outflow = outflow;
-        this.fence = fence;
         this.rows = new RowChecker(genesis.countKey());
     }
 
     public static Committed empty(Genesis genesis, Origin origin, Origin.Shard shard) {
-        Outflow outflow = new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute()));
-        return new Committed(genesis, Position.START, Standing.first(origin, shard), outflow, new Fence());
+        return new Committed(Position.START, first(genesis, origin, shard));
     }
 
     public static Committed decode(Genesis genesis, byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return readFrom(genesis, Position.readFrom(in), in);
+        return new Committed(Position.readFrom(in), readFrom(in, genesis));
     }
 
     /** Goes on from a ledger of an older format, whose standing, outflow and fence the bytes hold. */
     public static Committed takingOver(Genesis genesis, byte[] handover) {
-        return readFrom(genesis, Position.START, new ByteReader(handover));
-    }
-
-    private static Committed readFrom(Genesis genesis, Position position, ByteReader in) {
-        return new Committed(
-                genesis, position, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
+        return new Committed(Position.START, readFrom(new ByteReader(handover), genesis));
     }
 
     /** Whether it is as {@link #empty} made it. */
@@ -82,24 +67,8 @@ public final class Committed {
     public byte[] encode() {
         ByteWriter out = new ByteWriter();
         position.writeTo(out);
-        standing.writeTo(out);
-        outflow.writeTo(out);
-        fence.writeTo(out);
+        writeTo(out);
         return out.toByteArray();
-    }
-
-    public Standing standing() {
-        return standing;
-    }
-
-    /** No batch with a lower try number is judged. */
-    public long fenceFloor() {
-        return fence.floor();
-    }
-
-    /** The cursor after the last chunk. */
-    public Cursor end() {
-        return outflow.end();
     }
 
     /** This state for {@link Judging}, which closes the reading. That must show exactly the effects applied so far. */
@@ -141,14 +110,6 @@ public final class Committed {
         standing = advance.from(before);
         int child = standing.children().equals(before.children()) ? 0 : advance.splitChild();
         outflow.advance(before, standing, child, Entry.NO_SALT);
-        if (child == 0) {
-            return null;
-        }
-        // Rows name no listener, so those that wait for a later minute stay here. A try names its shard, so none that
-        // was sent
-        // to this one can reach the child, whose fence starts empty.
-        Standing upper = standing.with(before.range().split(2).getLast(), List.of());
-        Outflow noRows = new Outflow(genesis, outflow.end().child(child));
-        return new Child(child, new Committed(genesis, Position.START, upper, noRows, new Fence()));
+        return child == 0 ? null : new Child(child, new Committed(Position.START, stateOfChild(child, before.range())));
     }
 }

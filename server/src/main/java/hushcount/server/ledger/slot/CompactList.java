@@ -1,6 +1,7 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.PlayHistory;
+import hushcount.server.store.RawMemory;
 
 /**
  * A heavy listener's plays in about two bytes a key. {@link CompactListWriter} makes it. The first bits of a short fingerprint
@@ -53,7 +54,7 @@ final class CompactList {
     }
 
     static long bytes(int shape, int bits) {
-        return Memory.roundUp(entry(0, shape, buckets(bits) + 1), Long.BYTES);
+        return RawMemory.roundUp(entry(0, shape, buckets(bits) + 1), Long.BYTES);
     }
 
     static long word(long list, int place) {
@@ -77,7 +78,7 @@ final class CompactList {
     static int start(long list, int shape, int bits, int bucket) {
         long entry = entry(list, shape, bucket);
         return evenStart(words(shape), bits, bucket)
-                + ((shape & 1) == 0 ? Memory.getByte(entry) : Memory.getInt(entry));
+                + ((shape & 1) == 0 ? RawMemory.getByte(entry) : RawMemory.getInt(entry));
     }
 
     /** Lists the words that a search will read, once the directory has been fetched. */
@@ -108,7 +109,7 @@ final class CompactList {
                 int bit = Long.numberOfTrailingZeros(matches);
                 long word = at + (long) Long.BYTES * (bit & 3) + (bit >>> 3);
                 if (word < to) {
-                    addPlays(Memory.getChar(word) & CODE_MASK, reference, history);
+                    addPlays(RawMemory.getChar(word) & CODE_MASK, reference, history);
                 }
             }
             at += Character.BYTES * COMPARED_WORDS;
@@ -117,7 +118,7 @@ final class CompactList {
 
     /** Of the four words at an address, sets the lowest bit of each that has the wanted bits of a fingerprint. */
     private static long matches(long address, long wanted) {
-        long differences = ((Memory.getLong(address) >>> CODE_BITS) ^ wanted) & WORD_BITS_MASK;
+        long differences = ((RawMemory.getLong(address) >>> CODE_BITS) ^ wanted) & WORD_BITS_MASK;
         return (~(differences + WORD_BITS_MASK) >>> BITS_IN_WORD) & EACH_WORD;
     }
 

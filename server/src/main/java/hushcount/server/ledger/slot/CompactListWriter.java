@@ -7,6 +7,7 @@ import static hushcount.server.ledger.slot.CompactList.EACH_WORD;
 import static hushcount.server.ledger.slot.CompactList.FIRST_PAIR_CODE;
 
 import hushcount.privacy.PlayHistory;
+import hushcount.server.store.RawMemory;
 import java.util.Arrays;
 
 /** Writes one {@link CompactList} after another. It may write up to 8 bytes past a list's end. */
@@ -93,7 +94,7 @@ final class CompactListWriter {
         long to = out;
         long bytes = (long) Character.BYTES * words;
         for (long done = 0; done < bytes; done += Long.BYTES) {
-            Memory.putLong(to + done, aged(Memory.getLong(from + done), lastSpan));
+            RawMemory.putLong(to + done, aged(RawMemory.getLong(from + done), lastSpan));
         }
         out = to + bytes;
     }
@@ -114,8 +115,8 @@ final class CompactListWriter {
     private void takeBackKey(int fingerprint, long bucketStart) {
         long kept = bucketStart;
         for (long at = bucketStart; at < out; at += Character.BYTES) {
-            int word = Memory.getChar(at);
-            Memory.putChar(kept, word);
+            int word = RawMemory.getChar(at);
+            RawMemory.putChar(kept, word);
             kept += (long) Character.BYTES * Integer.signum((word ^ wordOf(fingerprint, 0)) >>> CODE_BITS);
         }
         starts[(fingerprint >>> BITS_IN_WORD) + 1] -= (int) (out - kept) / Character.BYTES;
@@ -145,7 +146,7 @@ final class CompactListWriter {
     }
 
     private void writeWord(int fingerprint, int code) {
-        Memory.putChar(out, wordOf(fingerprint, code));
+        RawMemory.putChar(out, wordOf(fingerprint, code));
         out += Character.BYTES;
         starts[(fingerprint >>> BITS_IN_WORD) + 1]++;
     }
@@ -173,17 +174,17 @@ final class CompactListWriter {
         int overflow = 0;
         for (int bucket = 0; bucket < starts.length; bucket++) {
             int entry = starts[bucket] - CompactList.evenStart(words, bits, bucket);
-            Memory.putByte(out + bucket, entry);
+            RawMemory.putByte(out + bucket, entry);
             overflow |= entry ^ (byte) entry;
         }
         int shape = CompactList.shape(words, overflow != 0);
         for (int bucket = 0; overflow != 0 && bucket < starts.length; bucket++) {
-            Memory.putInt(
+            RawMemory.putInt(
                     CompactList.entry(list, shape, bucket),
                     starts[bucket] - CompactList.evenStart(words, bits, bucket));
         }
         // Padding is zero, so that equal lists have equal bytes.
-        Memory.putLong(CompactList.entry(list, shape, starts.length), 0);
+        RawMemory.putLong(CompactList.entry(list, shape, starts.length), 0);
         return shape;
     }
 }

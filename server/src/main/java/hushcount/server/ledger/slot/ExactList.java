@@ -1,6 +1,7 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.PlayHistory;
+import hushcount.server.store.RawMemory;
 
 /**
  * One account's plays in full, sorted by fingerprint.
@@ -23,7 +24,7 @@ final class ExactList {
     }
 
     static long play(long list, int place) {
-        return Memory.getLong(address(list, place));
+        return RawMemory.getLong(address(list, place));
     }
 
     /** Fingerprints are evenly spread, so a key lies near this place. */
@@ -62,17 +63,17 @@ final class ExactList {
                 if (found > fingerprint) {
                     break;
                 }
-                Memory.putLong(address(list, written++), play);
+                RawMemory.putLong(address(list, written++), play);
                 if (found == fingerprint) {
                     history.add(Play.minute(play));
                 }
             }
             for (int end = news.takeKey(next, history); next < end; next++) {
-                Memory.putLong(address(list, written++), Play.withoutKeyIndex(news.play(next)));
+                RawMemory.putLong(address(list, written++), Play.withoutKeyIndex(news.play(next)));
             }
         }
         while (read < oldLength) {
-            Memory.putLong(address(list, written++), play(old, read++));
+            RawMemory.putLong(address(list, written++), play(old, read++));
         }
     }
 }

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.server.store.RawMemory;
+
 /**
  * A listener's record. It has one <i>account</i> for the main key and one for each rollup.
  *
@@ -33,25 +35,25 @@ final class Head {
 
     /** @param plays of the listener's first effect, by key index */
     static void begin(long head, long hash, int tag, long[] plays) {
-        Memory.putLong(head, hash);
-        Memory.putInt(head + TAG, tag);
+        RawMemory.putLong(head, hash);
+        RawMemory.putInt(head + TAG, tag);
         for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
             long account = account(head, keyIndex);
             setCapState(account, 0);
-            Memory.putInt(account + LIST, 0);
-            Memory.putLong(account + FIGURES, 0);
+            RawMemory.putInt(account + LIST, 0);
+            RawMemory.putLong(account + FIGURES, 0);
             if (plays.length > 1) {
-                Memory.putLong(account(head, plays.length) + (long) Long.BYTES * keyIndex, plays[keyIndex]);
+                RawMemory.putLong(account(head, plays.length) + (long) Long.BYTES * keyIndex, plays[keyIndex]);
             }
         }
     }
 
     static long hash(long head) {
-        return Memory.getLong(head);
+        return RawMemory.getLong(head);
     }
 
     static int tag(long head) {
-        return Memory.getInt(head + TAG);
+        return RawMemory.getInt(head + TAG);
     }
 
     static boolean is(long head, long hash, int tag) {
@@ -60,7 +62,7 @@ final class Head {
 
     /** An effect's play in the form that this listener's lists hold. */
     static long fingerprinted(long head, int keys, int keyIndex, long play) {
-        long origin = keys == 1 ? 0 : Memory.getLong(account(head, keys) + (long) Long.BYTES * keyIndex);
+        long origin = keys == 1 ? 0 : RawMemory.getLong(account(head, keys) + (long) Long.BYTES * keyIndex);
         return Play.fingerprinted(play, hash(head), origin);
     }
 
@@ -69,20 +71,20 @@ final class Head {
     }
 
     static long capState(long account) {
-        return Memory.getLong(account);
+        return RawMemory.getLong(account);
     }
 
     static void setCapState(long account, long capState) {
-        Memory.putLong(account, capState);
+        RawMemory.putLong(account, capState);
     }
 
     /** In bytes from the start of the slot's lists. */
     static long listOffset(long account) {
-        return (long) (Memory.getInt(account + LIST) >>> 1) * Long.BYTES;
+        return (long) (RawMemory.getInt(account + LIST) >>> 1) * Long.BYTES;
     }
 
     static boolean hasCompactList(long account) {
-        return (Memory.getInt(account + LIST) & 1) != 0;
+        return (RawMemory.getInt(account + LIST) & 1) != 0;
     }
 
     /** An exact list's count of plays, or a compact one's shape. */
@@ -103,15 +105,16 @@ final class Head {
 
     /** For a list that holds all of the account's plays. */
     static void setList(long account, long offset, boolean compact, int size) {
-        Memory.putInt(account + LIST, Math.toIntExact(offset / Long.BYTES) << 1 | (compact ? 1 : 0));
+        RawMemory.putInt(account + LIST, Math.toIntExact(offset / Long.BYTES) << 1 | (compact ? 1 : 0));
         long latest = latestMinute(account);
-        Memory.putLong(
+        RawMemory.putLong(
                 account + FIGURES,
                 (long) plays(account) << PLAYS_SHIFT | (long) size << SIZE_SHIFT | latest << REFERENCE_SHIFT | latest);
     }
 
     static void moveList(long account, long offset) {
-        Memory.putInt(account + LIST, Math.toIntExact(offset / Long.BYTES) << 1 | (Memory.getInt(account + LIST) & 1));
+        RawMemory.putInt(
+                account + LIST, Math.toIntExact(offset / Long.BYTES) << 1 | (RawMemory.getInt(account + LIST) & 1));
     }
 
     static int latestMinute(long account) {
@@ -123,12 +126,12 @@ final class Head {
     }
 
     static void notePlay(long account, int minute) {
-        Memory.putLong(
+        RawMemory.putLong(
                 account + FIGURES,
                 figures(account) + (1L << PLAYS_SHIFT) + Math.max(0, minute - latestMinute(account)));
     }
 
     private static long figures(long account) {
-        return Memory.getLong(account + FIGURES);
+        return RawMemory.getLong(account + FIGURES);
     }
 }

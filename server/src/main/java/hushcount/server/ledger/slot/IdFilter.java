@@ -1,6 +1,7 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.Calibration;
+import hushcount.server.store.RawMemory;
 
 /**
  * A Bloom filter of a slot's ids, which spares reads of the files that hold them. An id sets one bit in each of the
@@ -22,8 +23,8 @@ final class IdFilter {
     /** The second layer has this part of the first one's lines, and each later one twice those of the one before. */
     private static final int SECOND_LAYER_DIVISOR = 4;
 
-    private static final int LINE_BITS = Memory.LINE_BYTES * Byte.SIZE;
-    private static final int WORDS = Memory.LINE_BYTES / Long.BYTES;
+    private static final int LINE_BITS = RawMemory.LINE_BYTES * Byte.SIZE;
+    private static final int WORDS = RawMemory.LINE_BYTES / Long.BYTES;
     private static final int BITS_TO_PICK_BIT = 6;
     private static final long SPREAD = 0xbf58_476d_1ce4_e5b9L;
 
@@ -96,7 +97,7 @@ final class IdFilter {
         long bits = bits(hash);
         for (int word = 0; word < WORDS; word++, bits >>>= BITS_TO_PICK_BIT) {
             long at = line + (long) Long.BYTES * word;
-            Memory.putLong(at, Memory.getLong(at) | 1L << bits);
+            RawMemory.putLong(at, RawMemory.getLong(at) | 1L << bits);
         }
         room--;
     }
@@ -130,23 +131,23 @@ final class IdFilter {
     }
 
     private long bytesBefore(int layer) {
-        return layer == 0 ? 0 : Memory.LINE_BYTES * ((long) lines + linesOf(layer) - linesOf(1));
+        return layer == 0 ? 0 : RawMemory.LINE_BYTES * ((long) lines + linesOf(layer) - linesOf(1));
     }
 
     private static long line(long layer, int layerLines, long hash) {
-        return layer + (long) Memory.LINE_BYTES * Hashing.below(hash, layerLines);
+        return layer + (long) RawMemory.LINE_BYTES * Hashing.below(hash, layerLines);
     }
 
     private static boolean has(long line, long hash) {
         long bits = bits(hash);
-        return hasHalf(line, bits) && hasHalf(line + Memory.LINE_BYTES / 2, bits >>> (WORDS / 2 * BITS_TO_PICK_BIT));
+        return hasHalf(line, bits) && hasHalf(line + RawMemory.LINE_BYTES / 2, bits >>> (WORDS / 2 * BITS_TO_PICK_BIT));
     }
 
     /** Nearly every new id fails in the first half of its line. */
     private static boolean hasHalf(long address, long bits) {
         long all = 1;
         for (int word = 0; word < WORDS / 2; word++) {
-            all &= Memory.getLong(address + (long) Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word));
+            all &= RawMemory.getLong(address + (long) Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word));
         }
         return all != 0;
     }

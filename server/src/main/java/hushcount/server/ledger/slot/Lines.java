@@ -1,5 +1,7 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.server.store.RawMemory;
+
 /**
  * Cache lines that will soon be needed. Java has no instruction to prefetch, so this loads them, in a loop so short that
  * the processor waits for many at once. A line then costs about a tenth of what it does alone.
@@ -20,7 +22,7 @@ final class Lines {
     void fetch() {
         int loaded = 0;
         for (int at = 0; at < count; at++) {
-            loaded += Memory.getByte(addresses[at]);
+            loaded += RawMemory.getByte(addresses[at]);
         }
         // The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere.
         if (loaded == Integer.MIN_VALUE) {

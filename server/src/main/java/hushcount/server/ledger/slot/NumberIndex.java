@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.server.store.RawMemory;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.IntToLongFunction;
  * </pre>
  */
 final class NumberIndex {
-    private static final int BUCKET_BYTES = Memory.LINE_BYTES;
+    private static final int BUCKET_BYTES = RawMemory.LINE_BYTES;
     private static final int ENTRIES = 12;
     /** At this mean, about one bucket in eight is full. */
     private static final int MOST_MEAN_ENTRIES = 8;
@@ -50,7 +51,7 @@ final class NumberIndex {
     }
 
     void clear() {
-        Memory.clear(start, end - start);
+        RawMemory.clear(start, end - start);
     }
 
     /** The address of the bucket at which a search starts. */
@@ -74,8 +75,8 @@ final class NumberIndex {
     /** One bit for each of the bucket's entries that may be of a record with this hash. */
     static long matches(long bucket, long hash) {
         long tags = tag(hash) * EACH_TAG;
-        long even = zeroTags(Memory.getLong(bucket) ^ tags);
-        long odd = zeroTags(Memory.getLong(bucket + Long.BYTES) ^ tags);
+        long even = zeroTags(RawMemory.getLong(bucket) ^ tags);
+        long odd = zeroTags(RawMemory.getLong(bucket + Long.BYTES) ^ tags);
         return even | odd << MATCH_STRIDE;
     }
 
@@ -85,7 +86,7 @@ final class NumberIndex {
         // This product divides any number below 64 by the stride.
         int entry = ((bit & (Long.SIZE - 1)) * ((1 << Byte.SIZE) / MATCH_STRIDE + 1)) >>> Byte.SIZE;
         int isNone = (Long.SIZE - 1 - bit) >> (Integer.SIZE - 1);
-        return Memory.getInt(bucket + NUMBERS + (long) Integer.BYTES * entry) | isNone;
+        return RawMemory.getInt(bucket + NUMBERS + (long) Integer.BYTES * entry) | isNone;
     }
 
     /** The likely number of a record with this hash, or -1. It may be another record's. */
@@ -123,13 +124,13 @@ final class NumberIndex {
         }
         int entry = count(bucket);
         long tags = bucket + (long) Long.BYTES * (entry % 2);
-        Memory.putLong(tags, Memory.getLong(tags) | tag(hash) << (TAG_BITS * (entry / 2)));
-        Memory.putLong(bucket, Memory.getLong(bucket) + (1L << COUNT_SHIFT));
-        Memory.putInt(bucket + NUMBERS + (long) Integer.BYTES * entry, number);
+        RawMemory.putLong(tags, RawMemory.getLong(tags) | tag(hash) << (TAG_BITS * (entry / 2)));
+        RawMemory.putLong(bucket, RawMemory.getLong(bucket) + (1L << COUNT_SHIFT));
+        RawMemory.putInt(bucket + NUMBERS + (long) Integer.BYTES * entry, number);
     }
 
     private static int count(long bucket) {
-        return (int) (Memory.getLong(bucket) >>> COUNT_SHIFT);
+        return (int) (RawMemory.getLong(bucket) >>> COUNT_SHIFT);
     }
 
     private static long tag(long hash) {

@@ -2,6 +2,7 @@ package hushcount.server.ledger.slot;
 
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PlayHistory;
+import hushcount.server.store.RawMemory;
 
 /**
  * The plays that a slot has taken since it was last repacked, in their order. Replaying an effect only appends to them.
@@ -24,16 +25,16 @@ final class RecentPlays {
     /** The region must have {@linkplain Region#makeRoomForPlays room}. */
     static void append(Region region, int listener, long play) {
         long record = region.recentPlay(region.plays++);
-        Memory.putLong(record, play);
-        Memory.putInt(record + LISTENER, listener);
+        RawMemory.putLong(record, play);
+        RawMemory.putInt(record + LISTENER, listener);
     }
 
     static long play(Region region, int number) {
-        return Memory.getLong(region.recentPlay(number));
+        return RawMemory.getLong(region.recentPlay(number));
     }
 
     static int listener(Region region, int number) {
-        return Memory.getInt(region.recentPlay(number) + LISTENER);
+        return RawMemory.getInt(region.recentPlay(number) + LISTENER);
     }
 
     /** It uses no more of the fingerprint than a heavy listener is judged by. */

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.server.store.HugePages;
+import hushcount.server.store.RawMemory;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -15,7 +16,7 @@ import java.lang.foreign.MemorySegment;
  * parts grow into address space that is reserved behind them, and takes no memory until it is used.
  */
 final class Region implements AutoCloseable {
-    static final int HEADER_BYTES = 2 * Memory.LINE_BYTES;
+    static final int HEADER_BYTES = 2 * RawMemory.LINE_BYTES;
 
     /** More than a slot grows by between two checkpoints, since moving it costs a copy and fresh pages. */
     private static final int RESERVED_GROWTH = 5;
@@ -89,8 +90,8 @@ final class Region implements AutoCloseable {
         limit = start() + pages.memory().byteSize();
         filter.place(start() + HEADER_BYTES);
         lists = filter.start() + filter.bytes();
-        heads = Memory.roundUp(lists + listBytes, Memory.LINE_BYTES);
-        listenerIndex.place(Memory.roundUp(head(listenerRoom), Memory.LINE_BYTES), listenerRoom);
+        heads = RawMemory.roundUp(lists + listBytes, RawMemory.LINE_BYTES);
+        listenerIndex.place(RawMemory.roundUp(head(listenerRoom), RawMemory.LINE_BYTES), listenerRoom);
         playIndex.place(listenerIndex.end(), playRoom);
         recentPlays = playIndex.end();
     }
@@ -117,7 +118,7 @@ final class Region implements AutoCloseable {
 
     /** The memory that the system has had to provide. */
     long residentBytes() {
-        return Memory.roundUp(usedBytes(), PAGE_BYTES);
+        return RawMemory.roundUp(usedBytes(), PAGE_BYTES);
     }
 
     MemorySegment used() {
@@ -141,7 +142,7 @@ final class Region implements AutoCloseable {
             long oldOffset = lists - start();
             filter.addLayer();
             moveEnd(oldBytes, oldOffset);
-            Memory.clear(start() + oldOffset, lists - start() - oldOffset);
+            RawMemory.clear(start() + oldOffset, lists - start() - oldOffset);
         }
     }
 
@@ -172,12 +173,12 @@ final class Region implements AutoCloseable {
         } else {
             expectUseUpTo(recentPlay(plays));
         }
-        Memory.copy(start() + oldOffset, recentPlay(plays) - (oldBytes - oldOffset), oldBytes - oldOffset);
+        RawMemory.copy(start() + oldOffset, recentPlay(plays) - (oldBytes - oldOffset), oldBytes - oldOffset);
     }
 
     private void moveToNewPages(long oldBytes, long neededBytes) {
         HugePages larger = reserve(neededBytes, neededBytes);
-        Memory.copy(start(), larger.memory().address(), oldBytes);
+        RawMemory.copy(start(), larger.memory().address(), oldBytes);
         pages.close();
         pages = larger;
         locate();

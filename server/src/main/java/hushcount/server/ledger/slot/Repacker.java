@@ -3,6 +3,7 @@ package hushcount.server.ledger.slot;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapAudit;
 import hushcount.privacy.PlayHistory;
+import hushcount.server.store.RawMemory;
 import hushcount.wire.HashRange;
 import java.util.HashMap;
 import java.util.Map;
@@ -91,7 +92,7 @@ final class Repacker {
             to.expectedPlays = (int) ((long) plays.length * kept.length / Math.max(1, from.listeners));
             to.salt = from.salt;
             to.locate();
-            Memory.copy(waitingHeads, to.heads, (long) to.headBytes * kept.length);
+            RawMemory.copy(waitingHeads, to.heads, (long) to.headBytes * kept.length);
             to.listenerIndex.clear();
             to.playIndex.clear();
             Listeners.indexAll(to);
@@ -124,7 +125,7 @@ final class Repacker {
             while (end < kept.length && kept[end] == kept[end - 1] + 1) {
                 end++;
             }
-            Memory.copy(
+            RawMemory.copy(
                     from.head(kept[first]),
                     address + (long) from.headBytes * first,
                     (long) from.headBytes * (end - first));
@@ -142,7 +143,8 @@ final class Repacker {
         for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
             long account = Head.account(head, keyIndex);
             if (starts[firstAccount + keyIndex] == starts[firstAccount + keyIndex + 1]) {
-                Memory.copy(from.list(account), to.lists + to.listBytes, Head.listBytes(account, precisions[keyIndex]));
+                RawMemory.copy(
+                        from.list(account), to.lists + to.listBytes, Head.listBytes(account, precisions[keyIndex]));
                 Head.moveList(account, to.listBytes);
             } else {
                 merge(account, keyIndex, firstAccount + keyIndex, to);
@@ -177,7 +179,7 @@ final class Repacker {
 
     private void finishStretch(Region to) {
         if (stretchEnd > stretchStart) {
-            Memory.copy(from.lists + stretchStart, to.lists + to.listBytes, stretchEnd - stretchStart);
+            RawMemory.copy(from.lists + stretchStart, to.lists + to.listBytes, stretchEnd - stretchStart);
             to.listBytes += stretchEnd - stretchStart;
             stretchStart = stretchEnd;
         }
@@ -189,7 +191,7 @@ final class Repacker {
         for (int earlier = 0; earlier < keyIndex; earlier++) {
             long other = Head.account(head, earlier);
             if (Head.listBytes(other, precisions[earlier]) == Head.listBytes(account, precisions[keyIndex])
-                    && Memory.areEqual(
+                    && RawMemory.areEqual(
                             to.list(other), to.list(account), Head.listBytes(account, precisions[keyIndex]))) {
                 Head.moveList(account, Head.listOffset(other));
                 return true;
@@ -213,11 +215,11 @@ final class Repacker {
         } else {
             ExactList.merge(old, oldSize, news, history, list);
         }
-        long audited = news.charge(oldSize == 0 ? 0 : Memory.getLong(old));
+        long audited = news.charge(oldSize == 0 ? 0 : RawMemory.getLong(old));
         if (!CapAudit.isCoveredBy(audited, Head.capState(account))) {
             throw new AuditException("the ledger's log charges a listener less than its events cost");
         }
-        Memory.putLong(list, audited);
+        RawMemory.putLong(list, audited);
         if (!compact && precision.isHeavy(account)) {
             compact = true;
             size = writerFor(precision).convert(list, size, Head.latestMinute(account));

@@ -3,6 +3,7 @@ package hushcount.server.ledger.slot;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.SampleAudit;
 import hushcount.server.store.HugePages;
+import hushcount.server.store.RawMemory;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -232,7 +233,7 @@ public final class Slot implements AutoCloseable {
     }
 
     private void copyFilterTo(Region other) {
-        Memory.copy(region().filter.start(), other.filter.start(), other.filter.bytes());
+        RawMemory.copy(region().filter.start(), other.filter.start(), other.filter.bytes());
     }
 
     boolean hasOnlyIds() {

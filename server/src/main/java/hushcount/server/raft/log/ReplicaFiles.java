@@ -115,16 +115,6 @@ public final class ReplicaFiles {
         }
     }
 
-    /** Reads the snapshot through, unless that has been done since it was found, written or copied. */
-    public void checkSnapshot() throws IOException {
-        useSnapshot(snapshot -> {
-            if (!snapshotChecked) {
-                Manifest.verify(snapshot);
-                snapshotChecked = true;
-            }
-        });
-    }
-
     public void restore(ReplicatedMachine machine) throws IOException {
         if (snapshot().isEmpty()) {
             machine.reset();

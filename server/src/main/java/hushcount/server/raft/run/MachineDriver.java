@@ -98,10 +98,6 @@ public final class MachineDriver extends BaseStateMachine {
         return applied.index();
     }
 
-    long passedIndex() {
-        return passedIndex;
-    }
-
     /** Puts the machine in the state of the files' snapshot. Returns false if the machine will not have it now. */
     synchronized boolean restore() throws IOException {
         health.check();

@@ -1,9 +1,7 @@
 package hushcount.server.ledger.legacy.judge;
 
 import hushcount.server.ledger.legacy.table.Dump;
-import hushcount.server.ledger.state.Fence;
-import hushcount.server.ledger.state.Outflow;
-import hushcount.server.ledger.state.Standing;
+import hushcount.server.ledger.state.ShardState;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,13 +21,11 @@ public final class Image implements AutoCloseable {
     private boolean started;
     private boolean closed;
 
-    Image(Standing standing, Outflow outflow, Fence fence, Days days) {
-        standing.writeTo(piece);
-        outflow.writeTo(piece);
-        fence.writeTo(piece);
+    Image(ShardState state, Days days) {
+        state.writeTo(piece);
         days.writeLayouts(piece);
         for (int index = 0; index < days.size(); index++) {
-            List<Dump> dumps = days.table(index).dump(standing.range());
+            List<Dump> dumps = days.table(index).dump(state.standing().range());
             for (int table = 0; table < dumps.size(); table++) {
                 left.add(new DayDump(days.day(index), table, dumps.get(table)));
             }

@@ -8,12 +8,10 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.legacy.table.FormatOne;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
-import hushcount.server.ledger.state.Fence;
-import hushcount.server.ledger.state.Outflow;
 import hushcount.server.ledger.state.RowSink;
+import hushcount.server.ledger.state.ShardState;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.shuffle.outbox.Chunk;
-import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.store.Scratch;
 import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One shard's state machine. The same entries give the same verdicts and chunks, byte for byte, whenever images were
  * taken or restored. It has no clock or thread, no files but scratch, and is not thread-safe.
  */
-public final class Ledger implements AutoCloseable {
+public final class Ledger extends ShardState implements AutoCloseable {
     /**
      * All that an entry leads to.
      *
@@ -52,23 +50,16 @@ public final class Ledger implements AutoCloseable {
         }
     }
 
-    private final Genesis genesis;
     private final Days days;
-    private final Outflow outflow;
-    private final Fence fence;
     private final Judge judge;
-    private Standing standing;
     private RowSink recorder = (_, _, _, _, _) -> {};
 
-    private Ledger(Genesis genesis, Scratch scratch, Standing standing, Outflow outflow, Fence fence) {
-        this(genesis, standing, outflow, fence, new Days(genesis.countKey().k0(), scratch));
+    private Ledger(Genesis genesis, Scratch scratch, ShardState parts) {
+        this(parts, new Days(genesis.countKey().k0(), scratch));
     }
 
-    private Ledger(Genesis genesis, Standing standing, Outflow outflow, Fence fence, Days days) {
-        this.genesis = genesis;
-        this.standing = standing;
-        this.outflow = outflow;
-        this.fence = fence;
+    private Ledger(ShardState parts, Days days) {
+        super(parts);
         this.days = days;
         this.judge = new Judge(genesis.countKey(), days, outflow, (minute, hash, key, offset, length) -> {
             outflow.add(minute, hash, key, offset, length);
@@ -78,12 +69,7 @@ public final class Ledger implements AutoCloseable {
 
     /** The scratch takes heavy listeners' older ids. */
     public static Ledger empty(Genesis genesis, Scratch scratch, Origin origin, Origin.Shard shard) {
-        return new Ledger(
-                genesis,
-                scratch,
-                Standing.first(origin, shard),
-                new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute())),
-                new Fence());
+        return new Ledger(genesis, scratch, first(genesis, origin, shard));
     }
 
     /** Starts from an {@link Image}'s first piece; {@link #load} must get the others. */
@@ -100,7 +86,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     private static Ledger readHead(Genesis genesis, Scratch scratch, ByteReader in) {
-        return new Ledger(genesis, scratch, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
+        return new Ledger(genesis, scratch, readFrom(in, genesis));
     }
 
     public void load(byte[] piece) {
@@ -121,26 +107,11 @@ public final class Ledger implements AutoCloseable {
 
     /** Passes the listeners on to a new ledger. This one must not be used or closed afterwards. */
     Ledger becomeChild(byte[] handover) {
-        ByteReader in = new ByteReader(handover);
-        return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), new Fence(), days);
+        return new Ledger(readWithoutFence(new ByteReader(handover), genesis), days);
     }
 
     public Genesis.HashKey countKey() {
         return genesis.countKey();
-    }
-
-    public Standing standing() {
-        return standing;
-    }
-
-    /** No batch with a lower try number is judged. */
-    public long fenceFloor() {
-        return fence.floor();
-    }
-
-    /** The cursor after the last chunk. */
-    public Cursor end() {
-        return outflow.end();
     }
 
     /** The memory that the listeners take. */
@@ -164,11 +135,11 @@ public final class Ledger implements AutoCloseable {
     }
 
     public Image image() {
-        return new Image(standing, outflow, fence, days);
+        return new Image(this, days);
     }
 
     public Image imageWithoutListeners() {
-        return new Image(standing, outflow, fence, days.none());
+        return new Image(this, days.none());
     }
 
     /**
@@ -202,9 +173,7 @@ public final class Ledger implements AutoCloseable {
     /** Its standing, outflow and fence. */
     public byte[] withoutListeners() {
         ByteWriter out = new ByteWriter();
-        standing.writeTo(out);
-        outflow.writeTo(out);
-        fence.writeTo(out);
+        writeTo(out);
         return out.toByteArray();
     }
 
@@ -261,10 +230,7 @@ public final class Ledger implements AutoCloseable {
 
     /** The child takes the upper half's listeners. Rows name no listener, so those that wait for a later minute stay. */
     private Split splitOff(int child) {
-        Standing upper = standing.with(standing.range().split(2).getLast(), List.of());
-        Outflow empty = new Outflow(genesis, outflow.end().child(child));
-        // A try names its shard, so none that was sent to this one can reach the child.
-        Image image = new Image(upper, empty, new Fence(), days);
+        Image image = new Image(stateOfChild(child, standing.range()), days);
         standing = standing.withoutChild(child);
         days.narrowTo(standing.range());
         return new Split(child, image);

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -131,7 +132,7 @@ public final class Dump implements AutoCloseable {
 
     private void write(Page page, ByteWriter out) {
         int start = out.writeByte(page.region()).writeVarint(page.bytes()).size();
-        Memory.copyTo(out, page.address(), page.bytes());
+        RawMemory.copyTo(out, page.address(), page.bytes());
         byte[] notes = page.notes().array();
         for (int end = page.notes().size(); end > 0; ) {
             int where = LittleEndian.getInt(notes, end - Integer.BYTES);
@@ -151,7 +152,7 @@ public final class Dump implements AutoCloseable {
         Page page = waiting.get(address / PagePool.PAGE_BYTES);
         int offset = (int) (address % PagePool.PAGE_BYTES);
         if (page != null && offset < page.bytes()) {
-            Memory.copyTo(page.notes(), address, bytes);
+            RawMemory.copyTo(page.notes(), address, bytes);
             page.notes().writeInt(offset << Character.SIZE | bytes);
             noteBytes += bytes + Integer.BYTES;
         }

@@ -1,7 +1,8 @@
 package hushcount.server.ledger.legacy.table;
 
-import static hushcount.server.ledger.legacy.table.Memory.LINE_BYTES;
+import static hushcount.server.store.RawMemory.LINE_BYTES;
 
+import hushcount.server.store.RawMemory;
 import java.util.Arrays;
 
 /**
@@ -56,7 +57,7 @@ final class EventLists {
 
     /** 0 after the last piece, and for a listener who is unpacked. */
     static int link(long piece) {
-        return Memory.getInt(piece - LINK_BYTES, 0);
+        return RawMemory.getInt(piece - LINK_BYTES, 0);
     }
 
     static long piece(PageDirectory chunks, int place, int link) {
@@ -101,7 +102,7 @@ final class EventLists {
 
     /** Sets the top bit of each lane in a word of marks that is the pattern's. */
     private static long borrows(long piece, int offset, long pattern) {
-        long lanes = Memory.getLong(piece, offset) ^ pattern;
+        long lanes = RawMemory.getLong(piece, offset) ^ pattern;
         return lanes - EACH_LANE & ~lanes;
     }
 
@@ -171,11 +172,11 @@ final class EventLists {
     /** Writes the event with this number. It overwrites nothing that mattered. */
     static void put(ListShape shape, long piece, int event, long id, long key, int minute) {
         long rest = shape.rest(piece, event);
-        Memory.putInt(piece, shape.marksOffset(event), marksOf(id, key));
-        Memory.putLong(rest, 0, (id & ~MARK_MASK) | minute);
+        RawMemory.putInt(piece, shape.marksOffset(event), marksOf(id, key));
+        RawMemory.putLong(rest, 0, (id & ~MARK_MASK) | minute);
         // With short keys, the second overwrites the first.
-        Memory.putChar(rest, shape.restBytes - Character.BYTES, (int) key >>> Character.SIZE);
-        Memory.putChar(rest, Long.BYTES, (int) (key >>> (3 * Character.SIZE)));
+        RawMemory.putChar(rest, shape.restBytes - Character.BYTES, (int) key >>> Character.SIZE);
+        RawMemory.putChar(rest, Long.BYTES, (int) (key >>> (3 * Character.SIZE)));
     }
 
     /** What {@link Additions} do for one event. */
@@ -222,7 +223,7 @@ final class EventLists {
             link = link(piece(link));
         }
         deadLines += linesOfList(Head.listed(head));
-        Memory.clear(head + Head.BYTES, Head.RECORD_BYTES - Head.BYTES);
+        RawMemory.clear(head + Head.BYTES, Head.RECORD_BYTES - Head.BYTES);
         Head.setListed(head, Head.UNPACKED);
     }
 
@@ -241,7 +242,8 @@ final class EventLists {
         long piece = firstPiece(head);
         for (int end = Head.listed(head); end > shape.inRecord; end = shape.startOfPiece(end)) {
             int link = lines.addInOnePage(linesOfChunk(end)) + 1;
-            Memory.copy(from.piece(link(piece)) - LINK_BYTES, piece(link) - LINK_BYTES, linesOfChunk(end) * LINE_BYTES);
+            RawMemory.copy(
+                    from.piece(link(piece)) - LINK_BYTES, piece(link) - LINK_BYTES, linesOfChunk(end) * LINE_BYTES);
             setLink(piece, link);
             piece = piece(link);
         }
@@ -270,7 +272,7 @@ final class EventLists {
     }
 
     private static void setLink(long piece, int link) {
-        Memory.putInt(piece - LINK_BYTES, 0, link);
+        RawMemory.putInt(piece - LINK_BYTES, 0, link);
     }
 
     private static int marksOf(long id, long key) {
@@ -278,19 +280,19 @@ final class EventLists {
     }
 
     private static int minute(ListShape shape, long piece, int event) {
-        return Memory.getChar(shape.rest(piece, event), 0);
+        return RawMemory.getChar(shape.rest(piece, event), 0);
     }
 
     private static long id(ListShape shape, long piece, int event) {
-        return (Memory.getLong(shape.rest(piece, event), 0) & ~MARK_MASK)
-                | Memory.getChar(piece, shape.marksOffset(event));
+        return (RawMemory.getLong(shape.rest(piece, event), 0) & ~MARK_MASK)
+                | RawMemory.getChar(piece, shape.marksOffset(event));
     }
 
     private static long key(ListShape shape, long piece, int event) {
         long rest = shape.rest(piece, event);
-        return ((long) Memory.getChar(rest, Long.BYTES) << (3 * Character.SIZE)
-                        | (long) Memory.getChar(piece, shape.marksOffset(event) + Character.BYTES) << Integer.SIZE
-                        | (long) Memory.getChar(rest, shape.restBytes - Character.BYTES) << Character.SIZE)
+        return ((long) RawMemory.getChar(rest, Long.BYTES) << (3 * Character.SIZE)
+                        | (long) RawMemory.getChar(piece, shape.marksOffset(event) + Character.BYTES) << Integer.SIZE
+                        | (long) RawMemory.getChar(rest, shape.restBytes - Character.BYTES) << Character.SIZE)
                 & shape.keyBits;
     }
 }

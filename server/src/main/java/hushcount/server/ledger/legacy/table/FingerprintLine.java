@@ -1,5 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
+
 /**
  * One cache line of a {@link FingerprintTable}. A set of its places is one bit for each, as {@link #live} gives them.
  *
@@ -25,8 +27,8 @@ final class FingerprintLine {
     /** The places whose minute is this one or later. Even places have their labels in the second half. */
     static long live(long line, int firstMinute) {
         long least = ((firstMinute + 1L) << TAG_BITS) * EACH_LABEL;
-        return (((Memory.getLong(line, LABELS) | TOP_BITS) - least) & TOP_BITS)
-                | (((Memory.getLong(line, LABELS + Long.BYTES) | TOP_BITS) - least) & TOP_BITS) >>> 1;
+        return (((RawMemory.getLong(line, LABELS) | TOP_BITS) - least) & TOP_BITS)
+                | (((RawMemory.getLong(line, LABELS + Long.BYTES) | TOP_BITS) - least) & TOP_BITS) >>> 1;
     }
 
     /** The lowest of a set of places. */
@@ -37,7 +39,7 @@ final class FingerprintLine {
     }
 
     static long word(long line, int place) {
-        return Memory.getLong(line, Long.BYTES * place);
+        return RawMemory.getLong(line, Long.BYTES * place);
     }
 
     static int tag(long line, int place) {
@@ -50,13 +52,13 @@ final class FingerprintLine {
     }
 
     static void write(long line, int place, long word, int tag, int minute) {
-        long others = Memory.getLong(line, labelsOf(place)) & ~(LABEL_MASK << shiftOf(place));
-        Memory.putLong(line, Long.BYTES * place, word);
-        Memory.putLong(line, labelsOf(place), others | ((minute + 1L) << TAG_BITS | tag) << shiftOf(place));
+        long others = RawMemory.getLong(line, labelsOf(place)) & ~(LABEL_MASK << shiftOf(place));
+        RawMemory.putLong(line, Long.BYTES * place, word);
+        RawMemory.putLong(line, labelsOf(place), others | ((minute + 1L) << TAG_BITS | tag) << shiftOf(place));
     }
 
     private static int label(long line, int place) {
-        return (int) (Memory.getLong(line, labelsOf(place)) >>> shiftOf(place) & LABEL_MASK);
+        return (int) (RawMemory.getLong(line, labelsOf(place)) >>> shiftOf(place) & LABEL_MASK);
     }
 
     private static int labelsOf(int place) {

@@ -1,9 +1,10 @@
 package hushcount.server.ledger.legacy.table;
 
 import static hushcount.server.ledger.legacy.table.FingerprintLine.PLACES;
-import static hushcount.server.ledger.legacy.table.Memory.LINE_BYTES;
+import static hushcount.server.store.RawMemory.LINE_BYTES;
 
 import hushcount.privacy.Tree;
+import hushcount.server.store.RawMemory;
 import java.util.stream.LongStream;
 
 /**
@@ -125,7 +126,7 @@ final class FingerprintTable {
     }
 
     static long word(long entry) {
-        return Memory.getLong(entry, 0);
+        return RawMemory.getLong(entry, 0);
     }
 
     static int minute(long entry) {

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
+
 /**
  * The start of a listener's record. What follows it belongs to the {@link EventLists} until the listener is unpacked,
  * and then to the {@link PlayFilter}.
@@ -10,7 +12,7 @@ package hushcount.server.ledger.legacy.table;
  */
 final class Head {
     static final int BYTES = 24;
-    static final int RECORD_BYTES = 2 * Memory.LINE_BYTES;
+    static final int RECORD_BYTES = 2 * RawMemory.LINE_BYTES;
     /** In a table without lists. */
     static final int BARE_RECORD_BYTES = 32;
     /** In place of the number of listed events, once ids and keys are in tables or a filter. */
@@ -23,17 +25,17 @@ final class Head {
     private Head() {}
 
     static void begin(long head, long hash, int tag, int listed) {
-        Memory.putLong(head, 0, hash);
-        Memory.putInt(head, TAG, tag);
+        RawMemory.putLong(head, 0, hash);
+        RawMemory.putInt(head, TAG, tag);
         setListed(head, listed);
     }
 
     static long hash(long head) {
-        return Memory.getLong(head, 0);
+        return RawMemory.getLong(head, 0);
     }
 
     static int tag(long head) {
-        return Memory.getInt(head, TAG);
+        return RawMemory.getInt(head, TAG);
     }
 
     static boolean is(long head, long hash, int tag) {
@@ -45,18 +47,18 @@ final class Head {
     }
 
     static long capState(long head) {
-        return Memory.getLong(head, CAP_STATE);
+        return RawMemory.getLong(head, CAP_STATE);
     }
 
     static void setCapState(long head, long state) {
-        Memory.putLong(head, CAP_STATE, state);
+        RawMemory.putLong(head, CAP_STATE, state);
     }
 
     static int listed(long head) {
-        return Memory.getInt(head, LISTED);
+        return RawMemory.getInt(head, LISTED);
     }
 
     static void setListed(long head, int listed) {
-        Memory.putInt(head, LISTED, listed);
+        RawMemory.putInt(head, LISTED, listed);
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
 import hushcount.server.store.Scratch;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -97,7 +98,7 @@ final class IdArchive {
         }
         long code = Scramble.of(id ^ salt);
         long word = word(owner, code);
-        Memory.putLong(word, 0, Memory.getLong(word, 0) | bits(code));
+        RawMemory.putLong(word, 0, RawMemory.getLong(word, 0) | bits(code));
         file.add(id, minute);
         added++;
     }
@@ -105,7 +106,7 @@ final class IdArchive {
     /** The id's minute, or -1. */
     int find(int listener, long id) {
         long code = Scramble.of(id ^ salt);
-        boolean absent = count(listener) == 0 || (bits(code) & ~Memory.getLong(word(listener, code), 0)) != 0;
+        boolean absent = count(listener) == 0 || (bits(code) & ~RawMemory.getLong(word(listener, code), 0)) != 0;
         return absent ? -1 : file.find(starts[listener], starts[listener + 1], id);
     }
 

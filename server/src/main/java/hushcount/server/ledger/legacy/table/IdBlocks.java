@@ -1,5 +1,6 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
 import hushcount.server.store.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +44,7 @@ final class IdBlocks {
     void read(int firstBlock, ByteBuffer into) {
         if (file == null) {
             for (int at = 0; at < into.limit(); at += BLOCK_BYTES) {
-                Memory.copyTo(
+                RawMemory.copyTo(
                         into.array(),
                         into.arrayOffset() + at,
                         memory.address(firstBlock + at / BLOCK_BYTES),
@@ -98,7 +99,7 @@ final class IdBlocks {
 
     private void hold(ByteBuffer blocks) {
         for (int at = 0; at < blocks.limit(); at += BLOCK_BYTES) {
-            Memory.copyFrom(blocks.array(), blocks.arrayOffset() + at, memory.address(memory.add(1)), BLOCK_BYTES);
+            RawMemory.copyFrom(blocks.array(), blocks.arrayOffset() + at, memory.address(memory.add(1)), BLOCK_BYTES);
         }
     }
 }

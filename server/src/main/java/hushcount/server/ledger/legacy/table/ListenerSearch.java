@@ -1,7 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
 import static hushcount.server.ledger.legacy.table.EventBlock.CAPACITY;
-import static hushcount.server.ledger.legacy.table.Memory.LINE_BYTES;
+import static hushcount.server.store.RawMemory.LINE_BYTES;
 
 /** Finds the records of a block's listeners, and brings them into the cache. */
 final class ListenerSearch {

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
+
 /**
  * A slot's records, numbered in order of arrival, and an index that finds them by the listener's 96 bits. A record never
  * moves within its slot. The index follows from the records, so it is not stored.
@@ -67,7 +69,7 @@ final class Listeners {
 
     /** What {@link #find} most likely answers, without a look at any record. */
     static int guess(long home, long code) {
-        return first(home, compare(Memory.getLong(home, MARKS), code));
+        return first(home, compare(RawMemory.getLong(home, MARKS), code));
     }
 
     private static int first(long bucket, long matches) {
@@ -76,7 +78,7 @@ final class Listeners {
 
     /** 0 unless the bucket is full. */
     static long lastMark(long bucket) {
-        return Memory.getByte(bucket, BUCKET_BYTES - 1);
+        return RawMemory.getByte(bucket + BUCKET_BYTES - 1) & 0xff;
     }
 
     private static boolean isFull(long bucket) {
@@ -85,7 +87,7 @@ final class Listeners {
 
     /** Fetches the records that {@link #find} most likely reads if the guess was wrong. */
     void fetchOtherGuesses(long code, Prefetcher prefetcher) {
-        long matches = compare(Memory.getLong(home(code), MARKS), code);
+        long matches = compare(RawMemory.getLong(home(code), MARKS), code);
         prefetcher.fetch(head(first(home(code), matches & matches - 1)));
         prefetcher.fetch(head(guess(bucket(code, 1), code)));
     }
@@ -94,7 +96,7 @@ final class Listeners {
         long code = code(hash, tag, salt);
         for (int step = 0; ; step++) {
             long bucket = bucket(code, step);
-            for (long matches = compare(Memory.getLong(bucket, MARKS), code); matches != 0; matches &= matches - 1) {
+            for (long matches = compare(RawMemory.getLong(bucket, MARKS), code); matches != 0; matches &= matches - 1) {
                 if (Head.is(records.address(numberAt(bucket, matches)), hash, tag)) {
                     return numberAt(bucket, matches);
                 }
@@ -150,11 +152,11 @@ final class Listeners {
         for (int step = 1; isFull(bucket); step++) {
             bucket = bucket(code, step);
         }
-        long marks = Memory.getLong(bucket, MARKS);
+        long marks = RawMemory.getLong(bucket, MARKS);
         int place = (Long.SIZE + 7 - Long.numberOfLeadingZeros(marks)) >>> 3;
         // The fourth byte lands on the next place, which is free, or on a mark, which is written again.
-        Memory.putInt(bucket, NUMBER_BYTES * place, number);
-        Memory.putLong(bucket, MARKS, marks | markOf(code) << (place * Byte.SIZE));
+        RawMemory.putInt(bucket, NUMBER_BYTES * place, number);
+        RawMemory.putLong(bucket, MARKS, marks | markOf(code) << (place * Byte.SIZE));
     }
 
     /** The first step stays in the cache line. */
@@ -174,6 +176,6 @@ final class Listeners {
     }
 
     private static int numberAt(long bucket, long matches) {
-        return Memory.getInt(bucket, NUMBER_BYTES * (Long.numberOfTrailingZeros(matches) >>> 3)) & NUMBER_MASK;
+        return RawMemory.getInt(bucket, NUMBER_BYTES * (Long.numberOfTrailingZeros(matches) >>> 3)) & NUMBER_MASK;
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
 import hushcount.server.store.HugePages;
+import hushcount.server.store.RawMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -47,7 +48,7 @@ final class PagePool implements AutoCloseable {
             uses.add(null);
         }
         uses.set(number, new Use(region, place));
-        Memory.clear(address(number), PAGE_BYTES);
+        RawMemory.clear(address(number), PAGE_BYTES);
         return number;
     }
 
@@ -105,7 +106,7 @@ final class PagePool implements AutoCloseable {
             int gap = use == null ? last : gaps.nextSetBit(0);
             gaps.clear(gap);
             if (use != null) {
-                Memory.copy(address(last), address(gap), PAGE_BYTES);
+                RawMemory.copy(address(last), address(gap), PAGE_BYTES);
                 uses.set(gap, use);
                 use.region().moved(use.place(), gap);
             }

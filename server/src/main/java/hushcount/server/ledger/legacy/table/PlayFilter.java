@@ -1,9 +1,10 @@
 package hushcount.server.ledger.legacy.table;
 
-import static hushcount.server.ledger.legacy.table.Memory.LINE_BYTES;
+import static hushcount.server.store.RawMemory.LINE_BYTES;
 
 import hushcount.privacy.CapRule;
 import hushcount.privacy.Tree;
+import hushcount.server.store.RawMemory;
 
 /**
  * Heavy listeners' plays by key, in about a byte each. A listener has Bloom filters of its own, which hold the pair (key,
@@ -63,9 +64,9 @@ final class PlayFilter {
 
     /** Makes a listener's first filter, before {@link #restore} enters the plays that it has had. */
     void begin(long head, int plays, int firstMinute, int minute) {
-        Memory.putChar(head, BEGAN, firstMinute);
-        Memory.putInt(head, IN_NEWEST, plays);
-        Memory.putInt(head, IN_ALL, plays);
+        RawMemory.putChar(head, BEGAN, firstMinute);
+        RawMemory.putInt(head, IN_NEWEST, plays);
+        RawMemory.putInt(head, IN_ALL, plays);
         addFilter(
                 head,
                 (plays + Math.max(expectedPlays(head, minute), PLAYS_BETWEEN_CHECKS))
@@ -77,7 +78,7 @@ final class PlayFilter {
     }
 
     private static int filters(long head) {
-        return Memory.getChar(head, COUNT);
+        return RawMemory.getChar(head, COUNT);
     }
 
     /** The key's {@link Plays} or more, up to {@link #MOST_PLAYS}. */
@@ -108,9 +109,9 @@ final class PlayFilter {
     void add(long head, long key, int playsBefore, int minute) {
         lines.pool.beforeWrite(head + COUNT, FILTERS - COUNT);
         enter(head, shorten(key), playsBefore, minute);
-        int inNewest = Memory.getInt(head, IN_NEWEST) + 1;
-        Memory.putInt(head, IN_NEWEST, inNewest);
-        Memory.putInt(head, IN_ALL, Memory.getInt(head, IN_ALL) + 1);
+        int inNewest = RawMemory.getInt(head, IN_NEWEST) + 1;
+        RawMemory.putInt(head, IN_NEWEST, inNewest);
+        RawMemory.putInt(head, IN_ALL, RawMemory.getInt(head, IN_ALL) + 1);
         if (inNewest % PLAYS_BETWEEN_CHECKS == 0) {
             makeRoom(head, inNewest, minute);
         }
@@ -119,12 +120,12 @@ final class PlayFilter {
     /** Takes in copies of the filters that a record has elsewhere, and makes it refer to those. */
     void adopt(long head, PlayFilter from) {
         for (int filter = 0; filter < filters(head); filter++) {
-            int source = Memory.getInt(describe(head, filter), 0);
+            int source = RawMemory.getInt(describe(head, filter), 0);
             int first = lines.add(lineCount(head, filter));
             for (int line = 0; line < lineCount(head, filter); line++) {
-                Memory.copy(from.lines.address(source + line), lines.address(first + line), LINE_BYTES);
+                RawMemory.copy(from.lines.address(source + line), lines.address(first + line), LINE_BYTES);
             }
-            Memory.putInt(describe(head, filter), 0, first);
+            RawMemory.putInt(describe(head, filter), 0, first);
         }
     }
 
@@ -146,12 +147,12 @@ final class PlayFilter {
     }
 
     private static long bit(long line, int word, long choices) {
-        return Memory.getLong(line, Long.BYTES * word) >>> (choices >>> (BIT_CHOICE * word));
+        return RawMemory.getLong(line, Long.BYTES * word) >>> (choices >>> (BIT_CHOICE * word));
     }
 
     private static void setBit(long line, int word, long choices) {
         int at = Long.BYTES * word;
-        Memory.putLong(line, at, Memory.getLong(line, at) | 1L << (choices >>> (BIT_CHOICE * word)));
+        RawMemory.putLong(line, at, RawMemory.getLong(line, at) | 1L << (choices >>> (BIT_CHOICE * word)));
     }
 
     private void enter(long head, int key, int play, int minute) {
@@ -171,9 +172,9 @@ final class PlayFilter {
 
     private void raiseMinute(long line, int key, int minute) {
         for (int word = 0; word < TIME_WORDS; word++) {
-            long cells = Memory.getLong(timeWord(line, word), 0);
+            long cells = RawMemory.getLong(timeWord(line, word), 0);
             long rise = Math.max(0, minute / MINUTES_IN_CELL - cell(line, word, key));
-            Memory.putLong(timeWord(line, word), 0, cells + (rise << cellShift(word, key)));
+            RawMemory.putLong(timeWord(line, word), 0, cells + (rise << cellShift(word, key)));
         }
     }
 
@@ -191,7 +192,7 @@ final class PlayFilter {
     }
 
     private static int cell(long line, int word, int key) {
-        return (int) (Memory.getLong(timeWord(line, word), 0) >>> cellShift(word, key)) & CELL_MASK;
+        return (int) (RawMemory.getLong(timeWord(line, word), 0) >>> cellShift(word, key)) & CELL_MASK;
     }
 
     private static int cellShift(int word, int key) {
@@ -204,7 +205,7 @@ final class PlayFilter {
 
     private long line(long head, int filter, int key) {
         long spread = Integer.toUnsignedLong(key);
-        long line = Memory.getInt(describe(head, filter), 0) + ((spread * lineCount(head, filter)) >>> Integer.SIZE);
+        long line = RawMemory.getInt(describe(head, filter), 0) + ((spread * lineCount(head, filter)) >>> Integer.SIZE);
         return lines.at(LINE_BYTES * line);
     }
 
@@ -221,14 +222,14 @@ final class PlayFilter {
             double leastGrowth = filters(head) < MOST_FILTERS / 2 ? 0.25 : 1;
             double least = filters(head) == MOST_FILTERS - 1
                     ? layout.points()
-                    : Math.min(affordablePlays(head), Memory.getInt(head, IN_ALL) * leastGrowth);
+                    : Math.min(affordablePlays(head), RawMemory.getInt(head, IN_ALL) * leastGrowth);
             lines.pool.beforeWrite(head, Head.RECORD_BYTES);
             double planned = Math.max(expected, least);
             addFilter(
                     head,
                     expectsSurges() ? (planned + 2 * PLAYS_BETWEEN_CHECKS) * LATER_LEFT_AT : planned * LATER_SIZE);
-            Memory.putChar(head, BEGAN, minute);
-            Memory.putInt(head, IN_NEWEST, 0);
+            RawMemory.putChar(head, BEGAN, minute);
+            RawMemory.putInt(head, IN_NEWEST, 0);
         }
     }
 
@@ -242,24 +243,24 @@ final class PlayFilter {
 
     /** The plays still to come today, at the pace since the newest filter began. */
     private double expectedPlays(long head, int minute) {
-        double elapsed = Math.max(1, minute - Memory.getChar(head, BEGAN));
+        double elapsed = Math.max(1, minute - RawMemory.getChar(head, BEGAN));
         double growth = Math.min(MOST_GROWTH, (Tree.MINUTES + MOST_GROWTH - minute) / elapsed);
-        return Math.min(affordablePlays(head), Memory.getInt(head, IN_NEWEST) * growth);
+        return Math.min(affordablePlays(head), RawMemory.getInt(head, IN_NEWEST) * growth);
     }
 
     /** The plays that the points left would buy. Repeats, which are all of the price above 1, grow more common. */
     private double affordablePlays(long head) {
         double spent = Math.max(1, CapRule.pointsSpent(Head.capState(head)));
-        double meanPrice = Math.max(1, spent / Memory.getInt(head, IN_ALL));
+        double meanPrice = Math.max(1, spent / RawMemory.getInt(head, IN_ALL));
         return (layout.points() - spent) / (1.5 * meanPrice - 0.5);
     }
 
     private void addFilter(long head, double bits) {
         int lineCount = Math.max(1, (int) Math.ceil(bits / plannedBitsInLine()));
-        Memory.copy(describe(head, 0), describe(head, 1), filters(head) * Long.BYTES);
-        Memory.putInt(describe(head, 0), 0, lines.add(lineCount));
-        Memory.putInt(describe(head, 0), Integer.BYTES, lineCount);
-        Memory.putChar(head, COUNT, filters(head) + 1);
+        RawMemory.copy(describe(head, 0), describe(head, 1), filters(head) * Long.BYTES);
+        RawMemory.putInt(describe(head, 0), 0, lines.add(lineCount));
+        RawMemory.putInt(describe(head, 0), Integer.BYTES, lineCount);
+        RawMemory.putChar(head, COUNT, filters(head) + 1);
     }
 
     private double plannedBitsInLine() {
@@ -271,6 +272,6 @@ final class PlayFilter {
     }
 
     private static int lineCount(long head, int filter) {
-        return Memory.getInt(describe(head, filter), Integer.BYTES);
+        return RawMemory.getInt(describe(head, filter), Integer.BYTES);
     }
 }

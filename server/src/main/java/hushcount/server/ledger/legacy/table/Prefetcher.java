@@ -1,5 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
+import hushcount.server.store.RawMemory;
+
 /**
  * Brings lines into the cache. Java has no instruction for that, so it loads them, in loops so short that the processor
  * waits for many together: 13 ns a line, where one alone takes 250.
@@ -9,13 +11,13 @@ final class Prefetcher {
     private int sum;
 
     void fetch(long address) {
-        sum += Memory.getByte(address, 0);
+        sum += RawMemory.getByte(address);
     }
 
     void fetch(long[] addresses, int from, int to) {
         int loaded = 0;
         for (int at = from; at < to; at++) {
-            loaded += Memory.getByte(addresses[at], 0);
+            loaded += RawMemory.getByte(addresses[at]);
         }
         sum += loaded;
     }
@@ -24,7 +26,7 @@ final class Prefetcher {
     void fetchPairs(long[] addresses, int distance, int from, int to) {
         int loaded = 0;
         for (int at = from; at < to; at++) {
-            loaded += Memory.getByte(addresses[at], 0) + Memory.getByte(addresses[at], distance);
+            loaded += RawMemory.getByte(addresses[at]) + RawMemory.getByte(addresses[at] + distance);
         }
         sum += loaded;
     }

@@ -3,6 +3,7 @@ package hushcount.server.ledger.legacy.table;
 import static hushcount.server.ledger.legacy.table.PagePool.PAGE_BITS;
 import static hushcount.server.ledger.legacy.table.PagePool.PAGE_BYTES;
 
+import hushcount.server.store.RawMemory;
 import hushcount.wire.ByteReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,7 @@ final class Region {
 
     /** Appends what one page of a region like this held. */
     void load(ByteReader in, int bytes) {
-        Memory.copyFrom(in, address(add(bytes >>> unitBits)), bytes);
+        RawMemory.copyFrom(in, address(add(bytes >>> unitBits)), bytes);
     }
 
     /** Gives back all pages. */

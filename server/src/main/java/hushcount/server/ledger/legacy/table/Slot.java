@@ -4,6 +4,7 @@ import static hushcount.server.ledger.legacy.table.EventLists.UNCOUNTED;
 import static hushcount.server.ledger.legacy.table.FingerprintTable.NOWHERE;
 
 import hushcount.privacy.Tree;
+import hushcount.server.store.RawMemory;
 import hushcount.wire.HashRange;
 import java.util.Arrays;
 import java.util.List;
@@ -266,7 +267,7 @@ final class Slot {
     private int adopt(long original, Slot from) {
         int listener = listeners.records.add(1);
         long head = listeners.head(listener);
-        Memory.copy(original, head, listeners.recordBytes);
+        RawMemory.copy(original, head, listeners.recordBytes);
         if (Head.listed(head) != Head.UNPACKED) {
             lists.adopt(head, from.lists);
         } else if (from.filter.lines.size() > 0) {
