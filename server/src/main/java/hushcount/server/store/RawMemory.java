@@ -118,5 +118,7 @@ public final class RawMemory {
     }
 
     /** Rounds up to a multiple of a power of two. */
-    public static long roundUp(long bytes, int unit) { return (bytes + unit - 1) & -unit; }
+    public static long roundUp(long bytes, int unit) {
+        return (bytes + unit - 1) & -unit;
+    }
 }

@@ -243,7 +243,7 @@ final class EventLists {
         for (int end = Head.listed(head); end > shape.inRecord; end = shape.startOfPiece(end)) {
             int link = lines.addInOnePage(linesOfChunk(end)) + 1;
             RawMemory.copy(
-                    from.piece(link(piece)) - LINK_BYTES, piece(link) - LINK_BYTES, linesOfChunk(end) * LINE_BYTES);
+                    from.piece(link(piece)) - LINK_BYTES, piece(link) - LINK_BYTES, (long) linesOfChunk(end) * LINE_BYTES);
             setLink(piece, link);
             piece = piece(link);
         }
