@@ -36,7 +36,8 @@ class ChangingCatalogueIT {
     private static final String RELEASES = """
             track,artist,artist_id,label,released
             evening,Cy,c1,Harbour,2026-03-06T21:00Z
-            night,Cy,c1,Harbour,2026-03-07T00:10Z
+            late,Cy,c1,Harbour,2026-03-07T21:00Z
+            night,Cy,c1,Harbour,2026-03-08T00:10Z
             own,Ada,a1,Harbour,1999
             """;
 
@@ -72,8 +73,9 @@ class ChangingCatalogueIT {
         store(Files.writeString(work.resolve("first.csv"), FIRST_CATALOGUE));
         playAt("06T21:00", "evening", "own", "withdrawn", "solo", "debut");
         store(Files.writeString(work.resolve("second.csv"), SECOND_CATALOGUE));
-        playAt("07T00:10", "night");
-        advanceTo("07T00:20");
+        playAt("07T21:00", "late");
+        playAt("08T00:10", "night");
+        advanceTo("08T00:20");
     }
 
     @AfterAll
@@ -115,12 +117,11 @@ class ChangingCatalogueIT {
                 .isEqualTo(FANS);
         assertThat(read("count", "artist=Ada&artist_id=a1&region=US&minute=2026-03-06"))
                 .isEqualTo(2 * FANS);
-        assertThat(read("change", "track=evening&first_plays_since=2026-03-06T21:00Z&since=6h"))
+        assertThat(read("change", "track=evening&first_plays_since=2026-03-06T21:00Z&since=2d"))
                 .isEqualTo(FANS);
     }
 
     @Test
-    @KnownBug(ids = "CR1", shownBy = "both days' releases")
     void aLabelsFirstPlaysAcrossMidnightIncludeTheEarlierDaysReleases() {
         assertThat(read("change", "label=Harbour&first_plays_since=release&since=6h"))
                 .as("both days' releases")

@@ -157,7 +157,7 @@ public final class LookUps {
         Movers movers = new Movers(earlier, period);
         KeyList keys = body.keysOf(
                 period.end(),
-                new KeyCompletion(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files),
+                KeyCompletion.of(movers.stops(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files),
                 room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
@@ -178,7 +178,7 @@ public final class LookUps {
     }
 
     private KeyCompletion completionAt(List<Stop> stops) {
-        return new KeyCompletion(stops.getLast().release(), Naming.ofTotals(stops, catalogue), catalogue, files);
+        return KeyCompletion.of(stops, Naming.ofTotals(stops, catalogue), catalogue, files);
     }
 
     private boolean asksForSum(List<Stop> stops, Map<String, String> key) {

@@ -8,6 +8,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Stop;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,19 +17,31 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Fills in the parts of a rollup's key that the catalogue knows, so that analysts need not: the id that goes with a name, and a
  * watched track's time of release.
  *
- * @param last the last release that is read
+ * @param days the last release that is read of each day, in order
  * @param catalogue the present one, within the reader's scope
  */
-public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, LocalFiles files) {
+public record KeyCompletion(List<Release> days, Naming naming, Catalogue catalogue, LocalFiles files) {
     /** In place of a time of release. */
     private static final String RELEASE = "release";
 
     private static final int MOST_NAMED_CHOICES = 10;
+
+    public static KeyCompletion of(List<Stop> stops, Naming naming, Catalogue catalogue, LocalFiles files) {
+        Map<Integer, Release> lastByDay = new TreeMap<>();
+        Stream.concat(Stop.daysOf(stops).stream(), Stream.of(stops.getLast().release()))
+                .forEach(release -> lastByDay.put(Minutes.day(release.minute()), release));
+        return new KeyCompletion(List.copyOf(lastByDay.values()), naming, catalogue, files);
+    }
+
+    private Release last() {
+        return days.getLast();
+    }
 
     /** A value of the watch list's field as keys have it, or empty if it stands for each track's own time. */
     public static Optional<String> timeIn(String value) {
@@ -47,14 +60,14 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
      * @param labels names that may only label the key's groups
      */
     public Map<String, String> withIds(Map<String, String> key, List<String> labels) {
-        if (!last.parameters().needCatalogue()) {
+        if (!last().parameters().needCatalogue()) {
             return key;
         }
         Set<String> names = new HashSet<>(key.keySet());
         names.removeIf(name -> labels.contains(name)
                 && !naming.fields().contains(name)
                 && !catalogue.columns().contains(name));
-        return last.keys()
+        return last().keys()
                 .namedBy(names)
                 .filter(rollup ->
                         !names.containsAll(rollup.fields()) && naming.rollups().contains(Set.copyOf(rollup.fields())))
@@ -91,17 +104,17 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
         return values;
     }
 
-    /** A key of the watch list gets its time as the ledgers wrote it. Empty if its track has not been watched on that day. */
+    /** A key of the watch list gets its time as the ledgers wrote it. Empty if its track has been watched on none of the days. */
     public Optional<Map<String, String>> withTime(Map<String, String> key) {
         String given = key.get(WatchList.FIELD);
-        if (given == null || last.parameters().fields().contains(WatchList.FIELD)) {
+        if (given == null || last().parameters().fields().contains(WatchList.FIELD)) {
             return Optional.of(key);
         }
-        if (last.keys().specs().getLast().rule().publishing() != Publishing.WATCHED) {
+        if (!hasWatchList(last())) {
             return Optional.empty();
         }
-        String track =
-                key.get(last.keyFields().get(last.keys().keyIndex(key.keySet())).getFirst());
+        String track = key.get(
+                last().keyFields().get(last().keys().keyIndex(key.keySet())).getFirst());
         return timeIn(given)
                 .or(() -> timeOfRelease(Objects.requireNonNull(track)))
                 .map(time -> {
@@ -111,25 +124,37 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
                 });
     }
 
-    /** A time that is still to come is under the embargo, and so is not told. */
+    /** From the latest day that watched the track, which in a period across midnight need not be the last. */
     private Optional<String> timeOfRelease(String track) {
-        int earliest = Minutes.firstOf(Minutes.day(last.minute())) - WatchList.MINUTES + 1;
-        return frozen().rowsOf(track).stream()
+        return days.reversed().stream()
+                .filter(KeyCompletion::hasWatchList)
+                .flatMap(end -> timeOfRelease(track, end).stream())
+                .findFirst();
+    }
+
+    private static boolean hasWatchList(Release release) {
+        return release.keys().specs().getLast().rule().publishing() == Publishing.WATCHED;
+    }
+
+    /** A time that is still to come is under the embargo, and so is not told. */
+    private Optional<String> timeOfRelease(String track, Release end) {
+        int earliest = Minutes.firstOf(Minutes.day(end.minute())) - WatchList.MINUTES + 1;
+        return frozen(end).rowsOf(track).stream()
                 .flatMapToLong(row -> WatchList.minuteOf(row.timeOfRelease()).stream())
-                .filter(minute -> minute >= earliest && minute <= last.minute())
+                .filter(minute -> minute >= earliest && minute <= end.minute())
                 .sorted()
                 .mapToObj(WatchList::timeOf)
                 .findFirst();
     }
 
     /** The present catalogue may name releases or times that the day never watched, whose keys would read as unplayed. */
-    private Catalogue frozen() {
-        return Optional.ofNullable(last.day().day().plan().catalogue())
+    private Catalogue frozen(Release end) {
+        return Optional.ofNullable(end.day().day().plan().catalogue())
                 .flatMap(file -> Catalogue.of(file, files))
                 .orElseThrow(() -> new Refusal(
                         400,
                         "The catalogue that %s was counted with is not on this node any more. Give the time of release in place of \"release\"; top %s=release shows the times."
-                                .formatted(Minutes.formatDay(Minutes.day(last.minute())), WatchList.FIELD)))
+                                .formatted(Minutes.formatDay(Minutes.day(end.minute())), WatchList.FIELD)))
                 .within(catalogue.scope());
     }
 
@@ -137,6 +162,6 @@ public record KeyCompletion(Release last, Naming naming, Catalogue catalogue, Lo
         return new Refusal(
                 404,
                 "No such track has been watched on %s so far. The watch list has the releases whose time was in the catalogue by 23:00 UTC of the day before."
-                        .formatted(Minutes.formatDay(Minutes.day(last.minute()))));
+                        .formatted(Minutes.formatDay(Minutes.day(last().minute()))));
     }
 }
