@@ -70,22 +70,22 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
             case LOOK_UP ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .one(release, period, key);
             case CATALOGUE ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .many(release, null, catalogue(fields, Map.of()));
             case SUM ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .series(
                                 Timeline.stepping(
                                         release.view(), Math.max(first, minute - 20), minute, 1, Room.UNLIMITED),
                                 key);
             case PERIODS ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, _ -> Optional.empty(), Room.UNLIMITED)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .series(
                                 Timeline.per(
                                         release.view(),

@@ -2,10 +2,12 @@ package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.local.LocalCluster;
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -44,6 +46,7 @@ class ChangingCatalogueIT {
     private static final String FIRST_CATALOGUE = RELEASES + """
             withdrawn,Ada,a1,Rival,1999
             solo,Bo,,Harbour,1999
+            deleted,Eve,e1,Harbour,1999
             """;
 
     private static final String SECOND_CATALOGUE = RELEASES + """
@@ -71,9 +74,9 @@ class ChangingCatalogueIT {
                 .strip();
         harbour = cluster.api(cluster.nodes().getFirst(), token);
         store(Files.writeString(work.resolve("first.csv"), FIRST_CATALOGUE));
-        playAt("06T21:00", "evening", "own", "withdrawn", "solo", "debut");
+        playAt("06T21:00", "evening", "own", "withdrawn", "solo", "debut", "deleted");
         store(Files.writeString(work.resolve("second.csv"), SECOND_CATALOGUE));
-        playAt("07T21:00", "late");
+        playAt("07T21:00", "late", "solo", "debut");
         playAt("08T00:10", "night");
         advanceTo("08T00:20");
     }
@@ -129,7 +132,6 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR2", shownBy = "the day before the id")
     void anArtistWhoGetsAnIdKeepsHerEarlierDays() {
         assertThat(read("count", "artist=Bo&region=US&minute=2026-03-06"))
                 .as("the day before the id")
@@ -137,7 +139,6 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR3", shownBy = "an unwatched track")
     void anUnwatchedTrackIsRefusedAlsoWithATime() {
         assertThat(analyst.read("/v1/counts?track=own&first_plays_since=2026-03-06T21:00Z&minute=2026-03-06")
                         .status())
@@ -146,7 +147,6 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR3", shownBy = "an artist who was added later")
     void anArtistWhomTheDaysCatalogueLackedIsReadByHerTracks() {
         assertThat(read("count", "artist=Di&region=US&minute=2026-03-06"))
                 .as("an artist who was added later")
@@ -154,11 +154,37 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR4", shownBy = "a row with a rival's plays")
     void aSharedArtistsRowStaysHiddenOnceTheRivalsTrackIsWithdrawn() {
         assertThat(harbour.read("/v1/counts?artist=Ada&artist_id=a1&region=US&minute=2026-03-06")
                         .status())
                 .as("a row with a rival's plays")
                 .isEqualTo(404);
+    }
+
+    @Test
+    void aLabelsTopHasTheArtistsWhoseCountedTracksWereAllItsOwn() {
+        assertThat(harbour.read("/v1/top?key=artist,region&minute=2026-03-06").require().findValuesAsString("artist"))
+                .containsExactlyInAnyOrder("Bo", "Cy", "Eve");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"artist=Bo", "artist_id=b1", "artist=Di", "artist=Di&artist_id=d1"})
+    void aPeriodAndASeriesTakeInTheDaysBeforeAnArtistsKey(String artist) {
+        assertThat(read("change", artist + "&region=US&since=2d")).isEqualTo(2 * FANS);
+        assertThat(analyst.read("/v1/series?" + artist + "&region=US&from=2026-03-06&to=2026-03-07&per=1d")
+                        .require()
+                        .findValues("change"))
+                .map(JsonNode::asInt)
+                .containsExactly(FANS, FANS);
+    }
+
+    @Test
+    void anArtistWhomNoCatalogueHadIsRefused() {
+        assertThat(analyst.read("/v1/counts?artist=Nobody&artist_id=n1&region=US").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aReleasesTimeIsKnownAfterItsCatalogueWasReplaced() {
+        assertThat(read("count", "track=evening&first_plays_since=release&minute=2026-03-06")).isEqualTo(FANS);
     }
 }

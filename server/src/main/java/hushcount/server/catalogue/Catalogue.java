@@ -2,6 +2,8 @@ package hushcount.server.catalogue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.WatchList;
@@ -26,6 +28,7 @@ import java.util.zip.CRC32C;
  *
  * <p>The file has the rows, each with the item and then all {@link #DETAILS}. For the item and each column in use an index
  * follows, of each row's hash of that cell above its offset, sorted. Then come the {@link Summary}, its length and the version.
+ * A file with a {@link History} has that before the indexes, and earlier editions' rows after its own.
  */
 public final class Catalogue {
     /** Between an item's artists in an answer. Names have commas and ampersands of their own. */
@@ -39,9 +42,10 @@ public final class Catalogue {
     public static final Map<String, String> NAME_COLUMNS = Map.of("artist_id", "artist", "album_id", "album");
 
     public static final Catalogue EMPTY =
-            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0), 0, 0);
+            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0, null), 0, 0);
 
-    static final int VERSION = 2;
+    static final int VERSION = 3;
+    static final int VERSION_WITHOUT_HISTORY = 2;
 
     /** A first guess at a place in an index is off by about the root of its size, and each better one by the root of that. */
     private static final int BETTER_GUESSES = 2;
@@ -54,7 +58,24 @@ public final class Catalogue {
     }
 
     /** @param columns those of {@link #DETAILS} that some row fills */
-    record Summary(String field, List<String> columns, int rows) {}
+    record Summary(String field, List<String> columns, int rows, @JsonInclude(JsonInclude.Include.NON_NULL) History.@Nullable Size history) {
+        /** The length of each index. */
+        int places() {
+            return rows + (history == null ? 0 : history.formerRows());
+        }
+
+        List<String> indexed() {
+            return history == null ? columns : history.indexed();
+        }
+
+        long indexBytes() {
+            return (1L + indexed().size()) * places() * Long.BYTES;
+        }
+
+        int historyBytes() {
+            return history == null ? 0 : history.bytes(places());
+        }
+    }
 
     /** One row. A cell that is not filled is empty text. */
     public record Row(String item, List<String> details) {
@@ -81,7 +102,9 @@ public final class Catalogue {
         }
     }
 
-    private final String id;
+    private final History.Edition edition;
+    private final int editionNumber;
+    private final @Nullable History history;
     private final Bytes file;
     private final Summary summary;
     private final int firstIndex;
@@ -94,7 +117,10 @@ public final class Catalogue {
 
     private Catalogue(String id, Bytes file, Summary summary, int firstIndex, int storedDetails) {
         this.storedDetails = storedDetails;
-        this.id = id;
+        edition = new History.Edition(id, summary.rows, summary.columns);
+        History.Size past = summary.history;
+        editionNumber = past == null ? 0 : past.earlierEditions();
+        history = past == null ? null : new History(file, firstIndex - summary.historyBytes(), summary.places(), past);
         this.file = file;
         this.summary = summary;
         this.firstIndex = firstIndex;
@@ -102,19 +128,35 @@ public final class Catalogue {
         whole = this;
     }
 
-    private Catalogue(Catalogue whole, Scope scope) {
-        id = whole.id;
-        file = whole.file;
-        summary = whole.summary;
-        firstIndex = whole.firstIndex;
-        storedDetails = whole.storedDetails;
+    private Catalogue(Catalogue source, int editionNumber, History.Edition edition, Scope scope) {
+        file = source.file;
+        summary = source.summary;
+        firstIndex = source.firstIndex;
+        storedDetails = source.storedDetails;
+        history = source.history;
+        this.editionNumber = editionNumber;
+        this.edition = edition;
         this.scope = scope;
-        this.whole = whole;
+        whole = scope.equals(Scope.ALL) ? this : source;
     }
 
     /** The same catalogue, as if it had only the rows that the scope shows. */
     public Catalogue within(Scope narrower) {
-        return narrower.equals(Scope.ALL) ? whole : new Catalogue(whole, narrower);
+        return narrower.equals(Scope.ALL) ? whole : new Catalogue(whole, editionNumber, edition, narrower);
+    }
+
+    /**
+     * The catalogue that was stored with this id, within the same scope. It is empty if no day needed that one when it was replaced,
+     * or if the catalogue has been removed since.
+     */
+    public Optional<Catalogue> edition(String id) {
+        if (history == null || id.equals(id())) {
+            return Optional.of(this).filter(_ -> id.equals(id()));
+        }
+        History past = history;
+        return past.numberOf(id).stream()
+                .mapToObj(number -> new Catalogue(whole, number, past.edition(number), Scope.ALL).within(scope))
+                .findFirst();
     }
 
     private boolean shows(Row row) {
@@ -125,14 +167,29 @@ public final class Catalogue {
         return scope;
     }
 
-    /** Whether its reader may look a key up. Where she may read any key, an unreleased one reads like any other. */
-    public boolean allowsLookUp(Map<String, String> key) {
-        return scope.includes(key, whole);
+    /**
+     * Whether its reader may look a key up. Where she may read any key, an unreleased one reads like any other.
+     *
+     * @param madeBy the whole edition that gave the key its details, as from {@link #makerOf}
+     */
+    public boolean allowsLookUp(Map<String, String> key, Catalogue madeBy) {
+        return scope.includes(key, madeBy, whole);
     }
 
     /** Whether an answer may name a key to its reader unasked. */
-    public boolean allowsListing(Map<String, String> key) {
-        return scope.includes(key, whole) && !scope.isEmbargoed(key, whole);
+    public boolean allowsListing(Map<String, String> key, Catalogue madeBy) {
+        return scope.includes(key, madeBy, whole)
+                && !scope.isEmbargoed(key, whole, whole)
+                && (madeBy.equals(whole) || !scope.isEmbargoed(key, madeBy, whole));
+    }
+
+    /**
+     * The whole edition that tells which items a key adds up. One that is gone vouches for no key.
+     *
+     * @param id of the edition that the key's rollup was counted with; empty if the key's fields came from the events
+     */
+    public Catalogue makerOf(String id) {
+        return id.isEmpty() ? whole : whole.edition(id).orElse(EMPTY);
     }
 
     /** The view's catalogue, which may be {@link #EMPTY}, unless this node has no copy of it yet. */
@@ -155,18 +212,17 @@ public final class Catalogue {
         }
         byte[] json = file.bytes(end - tail.getInt(0), tail.getInt(0));
         Summary summary = Json.read(json, Summary.class);
-        int indexBytes = (1 + summary.columns.size()) * summary.rows * Long.BYTES;
         return new Catalogue(
                 id,
                 file::at,
                 summary,
-                end - json.length - indexBytes,
+                Math.toIntExact(end - json.length - summary.indexBytes()),
                 version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size());
     }
 
     /** By which another node finds the same catalogue. */
     public String id() {
-        return id;
+        return edition.id();
     }
 
     /** The key field that it describes. */
@@ -175,11 +231,11 @@ public final class Catalogue {
     }
 
     public List<String> columns() {
-        return summary.columns;
+        return edition.columns();
     }
 
     public int rows() {
-        return summary.rows;
+        return edition.rows();
     }
 
     /** Whether a name means one of the columns, for keys with these fields. */
@@ -207,7 +263,7 @@ public final class Catalogue {
         // Listed rows come in the order of their keys, so an item's regions follow each other.
         List<Row> rows = lastFound;
         if (rows.isEmpty() || !rows.getFirst().item.equals(item)) {
-            rows = find(0, item)
+            rows = rowOffsetsOf(item)
                     .mapToObj(this::rowAt)
                     .filter(row -> row.item.equals(item))
                     .toList();
@@ -224,7 +280,9 @@ public final class Catalogue {
         // The columns are in the order of how few rows share a value.
         String column =
                 columns().stream().filter(wanted::containsKey).findFirst().orElseThrow();
-        return find(1 + columns().indexOf(column), Objects.requireNonNull(wanted.get(column)))
+        int index = 1 + summary.indexed().indexOf(column);
+        return find(index, Objects.requireNonNull(wanted.get(column)))
+                .map(place -> (int) entry(index, place))
                 .filter(offset -> isFirstOfItem(offset, wanted))
                 .mapToObj(offset -> rowAt(offset).item);
     }
@@ -252,42 +310,47 @@ public final class Catalogue {
     private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
         Row row = rowAt(offset);
         return row.has(wanted)
+                && (history == null || rowOffsetsOf(row.item).anyMatch(own -> own == offset))
                 && shows(row)
-                && find(0, row.item)
+                && rowOffsetsOf(row.item)
                         .takeWhile(earlier -> earlier < offset)
                         .mapToObj(this::rowAt)
                         .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted) && shows(earlier));
     }
 
     public Stream<String> items() {
-        return IntStream.range(0, rows())
+        return IntStream.range(0, places())
                 .map(place -> (int) entry(0, place))
                 .filter(offset -> isFirstOfItem(offset, Map.of()))
                 .mapToObj(offset -> rowAt(offset).item);
     }
 
-    /** The offsets of the rows whose cell in an index's column has this value's hash, in rising order. */
+    /** The offsets of this edition's rows whose item has this one's hash, in rising order. */
+    private IntStream rowOffsetsOf(String item) {
+        return find(0, item).filter(place -> rangeAt(place).contains(editionNumber)).map(place -> (int) entry(0, place));
+    }
+
+    /** The places in an index that have this value's hash, whichever editions their rows are in. */
     private IntStream find(int index, String value) {
         int hash = hash(value.getBytes(UTF_8));
         int low = firstAtLeast(index, hash);
-        return IntStream.iterate(low, place -> place < rows() && hashAt(index, place) == hash, place -> place + 1)
-                .map(place -> (int) entry(index, place));
+        return IntStream.iterate(low, place -> place < places() && hashAt(index, place) == hash, place -> place + 1);
     }
 
     /** Hashes are spread evenly, so the search starts where this one should lie, and touches few pages. */
     private int firstAtLeast(int index, int hash) {
-        int low = (int) ((((long) hash - Integer.MIN_VALUE) * rows()) >>> Integer.SIZE);
-        for (int guess = 0; guess < BETTER_GUESSES && low < rows(); guess++) {
-            low = Math.clamp(low + ((((long) hash - hashAt(index, low)) * rows()) >> Integer.SIZE), 0, rows());
+        int low = (int) ((((long) hash - Integer.MIN_VALUE) * places()) >>> Integer.SIZE);
+        for (int guess = 0; guess < BETTER_GUESSES && low < places(); guess++) {
+            low = Math.clamp(low + ((((long) hash - hashAt(index, low)) * places()) >> Integer.SIZE), 0, places());
         }
         int high = low;
         for (int step = 1; low > 0 && hashAt(index, low - 1) >= hash; step *= 2) {
             high = low - 1;
             low = Math.max(0, low - step);
         }
-        for (int step = 1; high < rows() && hashAt(index, high) < hash; step *= 2) {
+        for (int step = 1; high < places() && hashAt(index, high) < hash; step *= 2) {
             low = high + 1;
-            high = Math.min(rows(), high + step);
+            high = Math.min(places(), high + step);
         }
         while (low < high) {
             int middle = (low + high) >>> 1;
@@ -304,8 +367,35 @@ public final class Catalogue {
         return (int) (entry(index, place) >> Integer.SIZE);
     }
 
-    private long entry(int index, int place) {
-        return file.at(firstIndex + (index * rows() + place) * Long.BYTES, Long.BYTES)
+    int places() {
+        return summary.places();
+    }
+
+    /** For a place in the items' index. */
+    History.Range rangeAt(int place) {
+        return history == null ? new History.Range(0, 0) : history.rangeAt(place);
+    }
+
+    /** This one and those before it, by their numbers. */
+    List<History.Edition> editions() {
+        return IntStream.rangeClosed(0, editionNumber)
+                .mapToObj(number -> history == null || number == editionNumber ? edition : history.edition(number))
+                .toList();
+    }
+
+    /** As the newest version writes it. */
+    ByteBuffer bytesOfRow(int offset) {
+        ByteBuffer stored = file.at(offset, skip(file, offset, 1 + storedDetails) - offset);
+        int emptyCellBytes = (DETAILS.size() - storedDetails) * Character.BYTES;
+        return emptyCellBytes == 0 ? stored : ByteBuffer.allocate(stored.remaining() + emptyCellBytes).put(stored).rewind();
+    }
+
+    static ByteBuffer bytesOfRow(Bytes file, int offset) {
+        return file.at(offset, skip(file, offset, 1 + DETAILS.size()) - offset);
+    }
+
+    long entry(int index, int place) {
+        return file.at(firstIndex + (index * places() + place) * Long.BYTES, Long.BYTES)
                 .getLong();
     }
 

@@ -2,6 +2,7 @@ package hushcount.server.catalogue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Set;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import java.io.BufferedOutputStream;
@@ -17,7 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap: 8 bytes a row. */
+/** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap. */
 public final class CatalogueWriter implements Closeable {
     public static final int MOST_MEBIBYTES = 2000;
     /** Every answer that names an item holds and joins all its rows. */
@@ -67,6 +68,13 @@ public final class CatalogueWriter implements Closeable {
         return rows;
     }
 
+    /** What {@link #finish} takes: an index or, for a history, two of them and the editions of every row. */
+    public long heapBytesToFinish(Catalogue replaced) {
+        return replaced.rows() == 0
+                ? (long) Long.BYTES * rows
+                : (2L * Long.BYTES + Character.BYTES) * rows + 2L * Long.BYTES * replaced.places();
+    }
+
     public List<String> columns() {
         return filled.stream()
                 .skip(1)
@@ -74,33 +82,74 @@ public final class CatalogueWriter implements Closeable {
                 .toList();
     }
 
+    /** For a catalogue that need not tell of earlier ones. */
     public void finish() throws IOException {
-        out.flush();
-        try (FileChannel channel = FileChannel.open(path);
-                Arena arena = Arena.ofConfined()) {
-            writeIndexes(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
-                    .asByteBuffer()::slice);
-        }
-        byte[] summary = Json.write(new Catalogue.Summary(field, columns(), rows));
-        out.write(summary);
-        out.writeInt(summary.length);
-        out.writeInt(Catalogue.VERSION);
-        out.flush();
+        finish(Catalogue.EMPTY, Set.of());
     }
 
-    private void writeIndexes(Catalogue.Bytes written) throws IOException {
-        long[] index = new long[rows];
-        for (int cell : filled.stream().toArray()) {
-            for (int row = 0, at = 0; row < rows; row++, at = Catalogue.skip(written, at, CELLS)) {
-                index[row] = (long) Catalogue.hash(Catalogue.cell(written, at, cell)) << Integer.SIZE | at;
+    /**
+     * Takes over from the replaced catalogue the editions that days were counted with. If any are needed, the replaced one is kept
+     * too, since the next day's plan may be frozen with it before this one is stored.
+     */
+    public void finish(Catalogue replaced, Set<String> neededEditions) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            int firstFormerOffset = out.size();
+            Catalogue.Bytes written = map(arena);
+            long[] index = sortedBy(0, written, new long[rows]);
+            requireFewRowsOfEachItem(index, written);
+            HistoryWriter history = neededEditions.isEmpty() || !replaced.field().equals(field)
+                    ? null
+                    : new HistoryWriter(replaced, neededEditions, written, index);
+            var summary = new Catalogue.Summary(field, columns(), rows, history == null ? null : history.sizeBeside(columns()));
+            if (history != null) {
+                requireRoomFor(history, summary);
+                history.writeFormerRows(out);
+                written = map(arena);
+                index = sortedBy(0, written, new long[summary.places()]);
+                history.writeTo(out, index, firstFormerOffset);
             }
-            Arrays.sort(index);
-            if (cell == 0) {
-                requireFewRowsOfEachItem(index, written);
+            write(index);
+            for (String column : summary.indexed()) {
+                write(sortedBy(1 + Catalogue.DETAILS.indexOf(column), written, index));
             }
-            for (long entry : index) {
-                out.writeLong(entry);
-            }
+            byte[] json = Json.write(summary);
+            out.write(json);
+            out.writeInt(json.length);
+            out.writeInt(history == null ? Catalogue.VERSION_WITHOUT_HISTORY : Catalogue.VERSION);
+            out.flush();
+        }
+    }
+
+    private Catalogue.Bytes map(Arena arena) throws IOException {
+        out.flush();
+        try (FileChannel channel = FileChannel.open(path)) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer()::slice;
+        }
+    }
+
+    private void requireRoomFor(HistoryWriter history, Catalogue.Summary summary) {
+        long bytes = out.size() + history.bytesOfFormerRows() + summary.historyBytes() + summary.indexBytes();
+        if (bytes > (long) MOST_MEBIBYTES << 20) {
+            throw new Refusal(
+                    413,
+                    "With the records that earlier days were counted with, the catalogue would take more than 2,000 MiB."
+                            + " Removing the stored one first gives those records up.");
+        }
+        roomCheck.accept(bytes);
+    }
+
+    /** Fills an index of one cell of every row. */
+    private static long[] sortedBy(int cell, Catalogue.Bytes written, long[] index) {
+        for (int row = 0, at = 0; row < index.length; row++, at = Catalogue.skip(written, at, CELLS)) {
+            index[row] = (long) Catalogue.hash(Catalogue.cell(written, at, cell)) << Integer.SIZE | at;
+        }
+        Arrays.sort(index);
+        return index;
+    }
+
+    private void write(long[] index) throws IOException {
+        for (long entry : index) {
+            out.writeLong(entry);
         }
     }
 

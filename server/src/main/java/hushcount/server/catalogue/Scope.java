@@ -43,8 +43,11 @@ public record Scope(Map<String, List<String>> where, String now) {
      * Whether all of a key's events lie within {@link #where}. A condition is decided by the key's own field if it has one of that
      * name. Otherwise the catalogue must vouch for every item that the key adds up, and so there must be one: a key of a region
      * alone, or of an artist who also has a track at another label, is outside a label's scope.
+     *
+     * @param madeBy tells which items the key adds up
+     * @param present tells whose they are
      */
-    boolean includes(Map<String, String> key, Catalogue whole) {
+    boolean includes(Map<String, String> key, Catalogue madeBy, Catalogue present) {
         boolean needsCatalogue = false;
         for (Map.Entry<String, List<String>> condition : where.entrySet()) {
             String own = key.get(condition.getKey());
@@ -58,20 +61,20 @@ public record Scope(Map<String, List<String>> where, String now) {
         if (!needsCatalogue) {
             return true;
         }
-        Map<String, String> details = detailsIn(key, whole);
-        return rowsByItem(key, details, whole)
-                        .anyMatch(rows -> rows.stream().anyMatch(row -> shows(row, whole.field())))
-                && rowsByItem(key, details, whole)
-                        .allMatch(rows -> rows.stream().anyMatch(row -> covers(row, whole.field())));
+        Map<String, String> details = detailsIn(key, madeBy);
+        return rowsByItem(key, details, madeBy, present)
+                        .anyMatch(rows -> rows.stream().anyMatch(row -> shows(row, present.field())))
+                && rowsByItem(key, details, madeBy, present)
+                        .allMatch(rows -> rows.stream().anyMatch(row -> covers(row, present.field())));
     }
 
     /** Whether a key's own fields name an album, say, of which the catalogue has only unreleased rows. */
-    boolean isEmbargoed(Map<String, String> key, Catalogue whole) {
-        Map<String, String> details = now.isEmpty() ? Map.of() : detailsIn(key, whole);
+    boolean isEmbargoed(Map<String, String> key, Catalogue madeBy, Catalogue present) {
+        Map<String, String> details = now.isEmpty() ? Map.of() : detailsIn(key, madeBy);
         return !details.isEmpty()
-                && rowsByItem(key, details, whole)
+                && rowsByItem(key, details, madeBy, present)
                         .noneMatch(rows -> rows.stream().anyMatch(this::isReleased))
-                && rowsByItem(key, details, whole).anyMatch(rows -> !rows.isEmpty());
+                && rowsByItem(key, details, madeBy, present).anyMatch(rows -> !rows.isEmpty());
     }
 
     private static Map<String, String> detailsIn(Map<String, String> key, Catalogue whole) {
@@ -80,14 +83,25 @@ public record Scope(Map<String, List<String>> where, String now) {
         return details;
     }
 
-    /** For each item that a key adds up, its rows that have the key's details. */
+    /**
+     * For each item that a key adds up, the rows that decide who may see it. Those are its present rows with the key's details, or
+     * all its present rows if it has lost those details. A withdrawn item is judged by the rows that it was counted with.
+     */
     private static Stream<List<Catalogue.Row>> rowsByItem(
-            Map<String, String> key, Map<String, String> details, Catalogue whole) {
-        String item = key.get(whole.field());
+            Map<String, String> key, Map<String, String> details, Catalogue madeBy, Catalogue present) {
+        String item = key.get(madeBy.field());
         Stream<String> items =
-                item != null ? Stream.of(item) : details.isEmpty() ? Stream.empty() : whole.itemsWith(details);
-        return items.map(one ->
-                whole.rowsOf(one).stream().filter(row -> row.has(details)).toList());
+                item != null ? Stream.of(item) : details.isEmpty() ? Stream.empty() : madeBy.itemsWith(details);
+        return items.map(one -> {
+            List<Catalogue.Row> counted = having(details, madeBy.rowsOf(one));
+            List<Catalogue.Row> rows = counted.isEmpty() ? counted : present.rowsOf(one);
+            List<Catalogue.Row> unchanged = having(details, rows);
+            return rows.isEmpty() ? counted : unchanged.isEmpty() ? rows : unchanged;
+        });
+    }
+
+    private static List<Catalogue.Row> having(Map<String, String> details, List<Catalogue.Row> rows) {
+        return rows.stream().filter(row -> row.has(details)).toList();
     }
 
     public void writeTo(ByteWriter out) {

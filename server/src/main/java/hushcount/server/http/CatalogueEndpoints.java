@@ -1,5 +1,8 @@
 package hushcount.server.http;
 
+import hushcount.server.view.View;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -78,8 +81,13 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         store.store(exchange.token().name(), null, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 warnings.addAll(input.copy(body, writer));
-                exchange.reserve((long) Long.BYTES * writer.rows());
-                writer.finish();
+                View view = releases.freshView();
+                Set<String> countedWith = view.schedule().days().stream()
+                        .flatMap(day -> Stream.ofNullable(day.plan().catalogue()))
+                        .collect(Collectors.toSet());
+                Catalogue replaced = countedWith.isEmpty() ? Catalogue.EMPTY : storedIn(view);
+                exchange.reserve(writer.heapBytesToFinish(replaced));
+                writer.finish(replaced, countedWith);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
@@ -88,6 +96,13 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    private Catalogue storedIn(View view) {
+        return Catalogue.of(view, store)
+                .orElseThrow(() -> new Refusal(
+                        503,
+                        "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it first."));
     }
 
     private void remove(Exchange exchange) throws IOException {

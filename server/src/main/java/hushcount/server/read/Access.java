@@ -21,13 +21,11 @@ public final class Access {
     private final Releases releases;
     private final CounterReader counters;
     private final Catalogues catalogues;
-    private final LocalFiles files;
 
     public Access(Environment env, Releases releases, CounterReader counters, LocalFiles files) {
         this.env = env;
         this.releases = releases;
         this.counters = counters;
-        this.files = files;
         catalogues = new Catalogues(releases, files);
     }
 
@@ -38,7 +36,7 @@ public final class Access {
     /** Reads keys by name, up to a minute. */
     public LookUps lookUps(Token token, int minute, Room room) {
         Catalogue seen = catalogue(token);
-        return new LookUps(env, new ScopedCounters(counters.forRequest(minute), seen), seen, files, room);
+        return new LookUps(env, new ScopedCounters(counters.forRequest(minute), seen), seen, room);
     }
 
     /** Reads listed keys, up to a minute. */

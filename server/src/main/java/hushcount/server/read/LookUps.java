@@ -41,11 +41,9 @@ public final class LookUps {
     private final CounterReader counters;
     private final Catalogue catalogue;
     private final Details details;
-    private final LocalFiles files;
     private final Room room;
 
-    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, LocalFiles files, Room room) {
-        this.files = files;
+    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
         this.room = room;
         this.catalogue = catalogue;
         details = new Details(catalogue);
@@ -157,7 +155,7 @@ public final class LookUps {
         Movers movers = new Movers(earlier, period);
         KeyList keys = body.keysOf(
                 period.end(),
-                KeyCompletion.of(movers.stops(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files),
+                KeyCompletion.ofChanges(movers.stops(), catalogue),
                 room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
@@ -178,18 +176,19 @@ public final class LookUps {
     }
 
     private KeyCompletion completionAt(List<Stop> stops) {
-        return KeyCompletion.of(stops, Naming.ofTotals(stops, catalogue), catalogue, files);
+        return KeyCompletion.ofTotals(stops, catalogue);
     }
 
     private boolean asksForSum(List<Stop> stops, Map<String, String> key) {
         KeyCompletion completion = completionAt(stops);
-        return completion.naming().asksForSum(completion.withIds(key, List.of()), catalogue);
+        KeyCompletion.Completed completed = completion.withIds(key, List.of());
+        return completed.byItems() || completion.naming().asksForSum(completed.key(), catalogue);
     }
 
     private Table rowsOfKey(List<Stop> stops, Map<String, String> given) {
         KeyCompletion completion = completionAt(stops);
         Map<String, String> key =
-                completion.withTime(completion.withIds(given, List.of())).orElseThrow(completion::notWatched);
+                completion.withTime(completion.withIds(given, List.of()).key()).orElseThrow(completion::notWatched);
         RowReadings readings =
                 read(stops, List.of(stops.getFirst().release().keys().encode(key)));
         return withDetails(readings.layout().table(Map.of(), readings.all()));

@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import java.util.HashMap;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.admin.Refusal;
@@ -30,17 +31,20 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
             Topology topology, Published day, List<byte[]> keys, int[] minutes) {
         if (!seen.scope().where().isEmpty()) {
             DayKeys fields = new DayKeys(day.day());
-            keys.stream()
-                    // Estimates need the tallies, which no request can name.
-                    .filter(key -> !Tallies.isTally(KeyCodec.keyIndex(key, 0)))
-                    .map(fields::decode)
-                    .forEach(this::require);
+            Map<Integer, Catalogue> makers = new HashMap<>();
+            for (byte[] key : keys) {
+                int keyIndex = KeyCodec.keyIndex(key, 0);
+                // Estimates need the tallies, which no request can name.
+                if (!Tallies.isTally(keyIndex)) {
+                    require(fields.decode(key), makers.computeIfAbsent(keyIndex, _ -> seen.makerOf(fields.catalogueOf(keyIndex))));
+                }
+            }
         }
         return all.lookUp(topology, day, keys, minutes);
     }
 
-    private void require(Map<String, String> key) {
-        if (!seen.allowsLookUp(key)) {
+    private void require(Map<String, String> key, Catalogue madeBy) {
+        if (!seen.allowsLookUp(key, madeBy)) {
             throw new Refusal(
                     404,
                     "There is no key %s within this token's scope, %s."
@@ -66,7 +70,7 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {
-        return filter.within(
-                seen, new DayKeys(day.day()).specs().get(filter.keyIndex()).fields());
+        DayKeys keys = new DayKeys(day.day());
+        return filter.within(seen, keys.specs().get(filter.keyIndex()).fields(), keys.catalogueOf(filter.keyIndex()));
     }
 }

@@ -104,7 +104,6 @@ class LargeReadTest extends WithStagedNode {
                         Environment.SYSTEM,
                         node.counters,
                         new Catalogues(releases, node.catalogue).current(),
-                        _ -> Optional.empty(),
                         room)
                 .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }

@@ -61,7 +61,7 @@ class RateLimitTest extends WithStagedNode {
         Timeline timeline = Timeline.stepping(release.view(), release.minute() - 5, release.minute(), 1, room);
         KeyListBody two = KeyListBody.parse(
                 "{\"keys\":[{\"track\":\"a\"},{\"track\":\"b\"}]}".getBytes(StandardCharsets.UTF_8), List.of());
-        LookUps lookUps = new LookUps(Environment.SYSTEM, node.counters, Catalogue.EMPTY, _ -> Optional.empty(), room);
+        LookUps lookUps = new LookUps(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room);
 
         lookUps.one(release, hour, Map.of("track", "a"));
         lookUps.series(timeline, Map.of("track", "a"));

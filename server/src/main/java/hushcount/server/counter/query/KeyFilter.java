@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param details the values that one of the item's rows must have; an item without rows has only empty ones
  * @param scope what the reader may see, of the keys and of the catalogue
  * @param names of the key's fields, if the scope needs them to judge a key; otherwise empty
+ * @param madeBy beside {@code names}, the id of the catalogue that made the keys, if one did; otherwise empty
  */
 public record KeyFilter(
         int keyIndex,
@@ -33,7 +34,7 @@ public record KeyFilter(
         int itemField,
         Map<String, String> details,
         Scope scope,
-        List<String> names) {
+        List<String> names, String madeBy) {
     public KeyFilter {
         details = Map.copyOf(details);
         fields = Map.copyOf(fields);
@@ -46,18 +47,18 @@ public record KeyFilter(
             String catalogue,
             int itemField,
             Map<String, String> details) {
-        this(keyIndex, fields, new Search(search), catalogue, itemField, details, Scope.ALL, List.of());
+        this(keyIndex, fields, new Search(search), catalogue, itemField, details, Scope.ALL, List.of(), "");
     }
 
     /** Only the keys that the catalogue's reader may see, among those that have these fields. */
-    public KeyFilter within(Catalogue seen, List<String> keyFields) {
+    public KeyFilter within(Catalogue seen, List<String> keyFields, String maker) {
         // Most listings of most readers need no catalogue, and so go on while a node lacks its copy.
         boolean judgesKeys = !seen.scope().where().isEmpty()
                 || (!seen.scope().now().isEmpty() && !Collections.disjoint(keyFields, seen.columns()));
         int item = keyFields.indexOf(seen.field());
         return judgesKeys
-                ? new KeyFilter(keyIndex, fields, words, seen.id(), item, details, seen.scope(), keyFields)
-                : new KeyFilter(keyIndex, fields, words, catalogue, itemField, details, seen.scope(), List.of());
+                ? new KeyFilter(keyIndex, fields, words, seen.id(), item, details, seen.scope(), keyFields, maker)
+                : new KeyFilter(keyIndex, fields, words, catalogue, itemField, details, seen.scope(), List.of(), "");
     }
 
     public void writeTo(ByteWriter out) {
@@ -69,6 +70,7 @@ public record KeyFilter(
         names.forEach(out::writeString);
         out.writeString(words.text()).writeString(catalogue).writeInt(itemField);
         scope.writeTo(out);
+        out.writeString(madeBy);
     }
 
     public static KeyFilter readFrom(ByteReader in) {
@@ -93,7 +95,7 @@ public record KeyFilter(
                 in.readInt(),
                 details,
                 Scope.readFrom(in),
-                names);
+                names, in.readString());
     }
 
     public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {
@@ -120,7 +122,7 @@ public record KeyFilter(
             }
         }
         Catalogue seen = named.within(scope);
-        if (!names.isEmpty() && !seen.allowsListing(byName(values))) {
+        if (!names.isEmpty() && !seen.allowsListing(byName(values), seen.makerOf(madeBy))) {
             return false;
         }
         boolean found = words.isFoundIn(values);

@@ -1,5 +1,6 @@
 package hushcount.server.read.keys;
 
+import hushcount.server.read.keys.CountedKeys.CountedDay;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
@@ -22,25 +23,49 @@ import java.util.stream.Stream;
 /**
  * Fills in the parts of a rollup's key that the catalogue knows, so that analysts need not: the id that goes with a name, and a
  * watched track's time of release.
- *
- * @param days the last release that is read of each day, in order
- * @param catalogue the present one, within the reader's scope
+ * Both come from the catalogue that each day was counted with.
  */
-public record KeyCompletion(List<Release> days, Naming naming, Catalogue catalogue, LocalFiles files) {
+public final class KeyCompletion {
     /** In place of a time of release. */
     private static final String RELEASE = "release";
 
     private static final int MOST_NAMED_CHOICES = 10;
 
-    public static KeyCompletion of(List<Stop> stops, Naming naming, Catalogue catalogue, LocalFiles files) {
-        Map<Integer, Release> lastByDay = new TreeMap<>();
-        Stream.concat(Stop.daysOf(stops).stream(), Stream.of(stops.getLast().release()))
-                .forEach(release -> lastByDay.put(Minutes.day(release.minute()), release));
-        return new KeyCompletion(List.copyOf(lastByDay.values()), naming, catalogue, files);
+    /** @param byItems some day's rollup did not count the key, so it stands for the present catalogue's items */
+    public record Completed(Map<String, String> key, boolean byItems) {}
+
+    private final Release last;
+    private final Naming naming;
+    private final Catalogue catalogue;
+    private final CountedKeys everyDay;
+
+    /** The days that must have counted a key. A {@link Bridge} sees to the others. */
+    private final CountedKeys unbridgedDays;
+
+    private KeyCompletion(List<Stop> stops, List<Release> unbridged, Naming naming, Catalogue catalogue) {
+        last = stops.getLast().release();
+        this.naming = naming;
+        this.catalogue = catalogue;
+        everyDay = new CountedKeys(Stream.concat(Stop.daysOf(stops).stream(), Stream.of(last)).toList(), catalogue);
+        unbridgedDays = new CountedKeys(unbridged, catalogue);
     }
 
-    private Release last() {
-        return days.getLast();
+    /** For rows that have totals, and perhaps changes beside them. */
+    public static KeyCompletion ofTotals(List<Stop> stops, Catalogue catalogue) {
+        return new KeyCompletion(stops, stops.stream().map(Stop::release).toList(), Naming.ofTotals(stops, catalogue), catalogue);
+    }
+
+    public static KeyCompletion ofChanges(List<Stop> stops, Catalogue catalogue) {
+        return new KeyCompletion(stops, Stop.daysOf(stops), Naming.ofChanges(stops, catalogue), catalogue);
+    }
+
+    public Naming naming() {
+        return naming;
+    }
+
+    /** The present one, within the reader's scope. */
+    Catalogue catalogue() {
+        return catalogue;
     }
 
     /** A value of the watch list's field as keys have it, or empty if it stands for each track's own time. */
@@ -59,43 +84,82 @@ public record KeyCompletion(List<Release> days, Naming naming, Catalogue catalog
      *
      * @param labels names that may only label the key's groups
      */
-    public Map<String, String> withIds(Map<String, String> key, List<String> labels) {
-        if (!last().parameters().needCatalogue()) {
-            return key;
+    public Completed withIds(Map<String, String> key, List<String> labels) {
+        return rollupOf(key, labels)
+                .map(rollup -> labels.stream().allMatch(name -> key.containsKey(name) || rollup.fields().contains(name))
+                        ? complete(key, rollup)
+                        : new Completed(key, true))
+                .orElse(new Completed(key, false));
+    }
+
+    private Optional<KeySpec> rollupOf(Map<String, String> key, List<String> labels) {
+        if (!last.parameters().needCatalogue()) {
+            return Optional.empty();
         }
         Set<String> names = new HashSet<>(key.keySet());
         names.removeIf(name -> labels.contains(name)
                 && !naming.fields().contains(name)
                 && !catalogue.columns().contains(name));
-        return last().keys()
+        return last.keys()
                 .namedBy(names)
-                .filter(rollup ->
-                        !names.containsAll(rollup.fields()) && naming.rollups().contains(Set.copyOf(rollup.fields())))
-                .map(rollup -> withIds(key, rollup))
-                .orElse(key);
+                .filter(rollup -> CountedKeys.haveDetails(rollup) && naming.rollups().contains(Set.copyOf(rollup.fields())));
     }
 
-    private Map<String, String> withIds(Map<String, String> key, KeySpec rollup) {
-        List<String> columns = rollup.rule().fromCatalogue();
-        Map<String, String> wanted = new TreeMap<>(key);
-        wanted.keySet().retainAll(columns);
-        List<Map<String, String>> choices = catalogue
-                .itemsWith(wanted)
-                .flatMap(item -> catalogue.rowsOf(item).stream())
-                .filter(row -> row.has(wanted))
-                .map(row -> valuesOf(row, columns))
+    private Completed complete(Map<String, String> key, KeySpec rollup) {
+        List<CountedDay> days = everyDay.daysOf(rollup);
+        Optional<Map<String, String>> whole =
+                days.stream().flatMap(day -> keyOn(day, key, rollup).stream()).findFirst();
+        Optional<CountedDay> missed =
+                whole.isEmpty() ? days.stream().findFirst() : unbridgedDays.dayThatMissed(whole.get(), rollup);
+        if (missed.isEmpty()) {
+            return new Completed(whole.orElse(key), false);
+        }
+        if (hasItems(key)) {
+            return new Completed(keyIn(catalogue, key, rollup).orElse(key), true);
+        }
+        throw missed.get().catalogue().isEmpty()
+                ? catalogueGone(missed.get(), "Give all of " + rollup.fields() + ", as top shows them for that day.")
+                : new Refusal(
+                        404,
+                        "The rollup %s did not count %s on %s, since that day's catalogue lacked it. Names must match exactly."
+                                .formatted(rollup.fields(), CountedKeys.detailsOf(key, rollup), missed.get().date()));
+    }
+
+    /** Without the day's catalogue, only a key in full can be read. */
+    private static Optional<Map<String, String>> keyOn(CountedDay day, Map<String, String> key, KeySpec rollup) {
+        return day.catalogue().isPresent()
+                ? keyIn(day.catalogue().get(), key, rollup)
+                : Optional.of(key).filter(_ -> key.keySet().containsAll(rollup.fields()));
+    }
+
+    private static Optional<Map<String, String>> keyIn(Catalogue edition, Map<String, String> key, KeySpec rollup) {
+        List<Map<String, String>> choices = CountedKeys.rowsOf(key, rollup, edition)
+                .map(row -> valuesOf(row, rollup.rule().fromCatalogue()))
                 .distinct()
-                .limit(MOST_NAMED_CHOICES)
+                .limit(key.keySet().containsAll(rollup.fields()) ? 1 : MOST_NAMED_CHOICES)
                 .toList();
         if (choices.size() > 1) {
             throw new Refusal(
                     400,
                     "%s is more than one key of the rollup %s. Give one in full: %s."
-                            .formatted(wanted, rollup.fields(), choices));
+                            .formatted(CountedKeys.detailsOf(key, rollup), rollup.fields(), choices));
         }
-        Map<String, String> whole = new HashMap<>(key);
-        choices.forEach(whole::putAll);
-        return whole;
+        return choices.stream().findFirst().map(details -> {
+            Map<String, String> whole = new HashMap<>(key);
+            whole.putAll(details);
+            return whole;
+        });
+    }
+
+    /** Whether the present catalogue has items for a key's details, and the day a key for those items. */
+    boolean hasItems(Map<String, String> key) {
+        Map<String, String> wanted = catalogue.chosenBy(key, naming.fields());
+        Set<String> itemFields = new HashSet<>(key.keySet());
+        itemFields.retainAll(naming.fields());
+        itemFields.add(catalogue.field());
+        return !wanted.isEmpty()
+                && last.keys().has(itemFields)
+                && catalogue.itemsWith(wanted).findAny().isPresent();
     }
 
     private static Map<String, String> valuesOf(Catalogue.Row row, List<String> columns) {
@@ -107,16 +171,19 @@ public record KeyCompletion(List<Release> days, Naming naming, Catalogue catalog
     /** A key of the watch list gets its time as the ledgers wrote it. Empty if its track has been watched on none of the days. */
     public Optional<Map<String, String>> withTime(Map<String, String> key) {
         String given = key.get(WatchList.FIELD);
-        if (given == null || last().parameters().fields().contains(WatchList.FIELD)) {
+        if (given == null || last.parameters().fields().contains(WatchList.FIELD)) {
             return Optional.of(key);
         }
-        if (!hasWatchList(last())) {
+        KeySpec watchList = last.keys().specs().getLast();
+        if (watchList.rule().publishing() != Publishing.WATCHED) {
             return Optional.empty();
         }
-        String track = key.get(
-                last().keyFields().get(last().keys().keyIndex(key.keySet())).getFirst());
-        return timeIn(given)
-                .or(() -> timeOfRelease(Objects.requireNonNull(track)))
+        String track = Objects.requireNonNull(
+                key.get(last.keyFields().get(last.keys().keyIndex(key.keySet())).getFirst()));
+        Optional<String> wanted = timeIn(given);
+        return everyDay.daysOf(watchList).stream()
+                .flatMap(day -> timeWatchedOn(day, track, wanted).stream())
+                .findFirst()
                 .map(time -> {
                     Map<String, String> whole = new HashMap<>(key);
                     whole.put(WatchList.FIELD, time);
@@ -124,44 +191,32 @@ public record KeyCompletion(List<Release> days, Naming naming, Catalogue catalog
                 });
     }
 
-    /** From the latest day that watched the track, which in a period across midnight need not be the last. */
-    private Optional<String> timeOfRelease(String track) {
-        return days.reversed().stream()
-                .filter(KeyCompletion::hasWatchList)
-                .flatMap(end -> timeOfRelease(track, end).stream())
-                .findFirst();
-    }
-
-    private static boolean hasWatchList(Release release) {
-        return release.keys().specs().getLast().rule().publishing() == Publishing.WATCHED;
-    }
-
     /** A time that is still to come is under the embargo, and so is not told. */
-    private Optional<String> timeOfRelease(String track, Release end) {
-        int earliest = Minutes.firstOf(Minutes.day(end.minute())) - WatchList.MINUTES + 1;
-        return frozen(end).rowsOf(track).stream()
+    private static Optional<String> timeWatchedOn(CountedDay day, String track, Optional<String> wanted) {
+        if (day.catalogue().isEmpty()) {
+            return Optional.of(wanted.orElseThrow(() -> catalogueGone(
+                    day,
+                    "Give the time of release in place of \"release\"; top %s=release shows the times.".formatted(WatchList.FIELD))));
+        }
+        int latest = day.end().minute();
+        int earliest = Minutes.firstOf(Minutes.day(latest)) - WatchList.MINUTES + 1;
+        return day.catalogue().get().rowsOf(track).stream()
                 .flatMapToLong(row -> WatchList.minuteOf(row.timeOfRelease()).stream())
-                .filter(minute -> minute >= earliest && minute <= end.minute())
+                .filter(minute -> minute >= earliest && minute <= latest)
                 .sorted()
                 .mapToObj(WatchList::timeOf)
+                .filter(time -> wanted.orElse(time).equals(time))
                 .findFirst();
     }
 
-    /** The present catalogue may name releases or times that the day never watched, whose keys would read as unplayed. */
-    private Catalogue frozen(Release end) {
-        return Optional.ofNullable(end.day().day().plan().catalogue())
-                .flatMap(file -> Catalogue.of(file, files))
-                .orElseThrow(() -> new Refusal(
-                        400,
-                        "The catalogue that %s was counted with is not on this node any more. Give the time of release in place of \"release\"; top %s=release shows the times."
-                                .formatted(Minutes.formatDay(Minutes.day(end.minute())), WatchList.FIELD)))
-                .within(catalogue.scope());
+    private static Refusal catalogueGone(CountedDay day, String advice) {
+        return new Refusal(400, "The catalogue that %s was counted with is not on this node any more. %s".formatted(day.date(), advice));
     }
 
     public Refusal notWatched() {
         return new Refusal(
                 404,
                 "No such track has been watched on %s so far. The watch list has the releases whose time was in the catalogue by 23:00 UTC of the day before."
-                        .formatted(Minutes.formatDay(Minutes.day(last().minute()))));
+                        .formatted(Minutes.formatDay(Minutes.day(last.minute()))));
     }
 }

@@ -144,15 +144,16 @@ public final class KeyList {
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
     void add(Map<String, String> key) {
         int namedBefore = named;
-        addEach(completion.withIds(key, groupBy));
+        addEach(byItems && completion.hasItems(key) ? new KeyCompletion.Completed(key, true) : completion.withIds(key, groupBy));
         if (named == namedBefore) {
             throw completion.notWatched();
         }
     }
 
-    private void addEach(Map<String, String> given) {
+    private void addEach(KeyCompletion.Completed completed) {
+        Map<String, String> given = completed.key();
         Set<String> fields =
-                byItems && hasItems(given) ? naming.fields() : naming.fieldsIn(given.keySet(), groupBy, catalogue);
+                completed.byItems() ? naming.fields() : naming.fieldsIn(given.keySet(), groupBy, catalogue);
         Map<String, String> wanted = catalogue.chosenBy(given, fields);
         if (wanted.isEmpty()) {
             addOne(given, fields, wanted);
@@ -175,16 +176,6 @@ public final class KeyList {
             one.put(catalogue.field(), items.next());
             addOne(one, fields, wanted);
         }
-    }
-
-    private boolean hasItems(Map<String, String> given) {
-        Map<String, String> wanted = catalogue.chosenBy(given, naming.fields());
-        Set<String> itemFields = new HashSet<>(given.keySet());
-        itemFields.retainAll(naming.fields());
-        itemFields.add(catalogue.field());
-        return !wanted.isEmpty()
-                && release.keys().has(itemFields)
-                && catalogue.itemsWith(wanted).findAny().isPresent();
     }
 
     private void reserve(long bytes) {

@@ -29,6 +29,7 @@ final class Overlaps {
     private final DayKeys day;
     private final Catalogue catalogue;
     private final Room room;
+    private final Map<Integer, Catalogue> makers = new HashMap<>();
     private int itemsSearched;
 
     Overlaps(DayKeys day, Catalogue catalogue, Room room) {
@@ -53,7 +54,7 @@ final class Overlaps {
         boolean shared = false;
         for (int at = 0; at < derived.size() && derived.size() > 1 && !shared; at++) {
             byte[] key = derived.get(at);
-            for (Iterator<Map<String, String>> own = partsOf(day.decode(key)).iterator(); own.hasNext() && !shared; ) {
+            for (Iterator<Map<String, String>> own = partsOf(day.decode(key), makerOf(key)).iterator(); own.hasNext() && !shared; ) {
                 Map<String, String> part = new TreeMap<>(own.next());
                 part.keySet().removeAll(columnsOf(key));
                 byte[] packed = KeyCodec.encode(KeyCodec.keyIndex(key, 0), List.copyOf(part.values()));
@@ -64,6 +65,11 @@ final class Overlaps {
         }
         room.reuse(bytes);
         return shared;
+    }
+
+    /** A duet that has been withdrawn since is still in both artists' keys of that day. */
+    private Catalogue makerOf(byte[] key) {
+        return makers.computeIfAbsent(KeyCodec.keyIndex(key, 0), keyIndex -> catalogue.edition(day.catalogueOf(keyIndex)).orElse(catalogue));
     }
 
     private List<String> columnsOf(byte[] key) {
@@ -113,18 +119,18 @@ final class Overlaps {
     /** What a key's events have for these names. The catalogue tells those that the key lacks. */
     private Stream<ByteBuffer> valuesOf(byte[] key, List<String> names) {
         Map<String, String> own = day.decode(key);
-        return (own.keySet().containsAll(names) ? Stream.of(own) : partsOf(own))
+        return (own.keySet().containsAll(names) ? Stream.of(own) : partsOf(own, makerOf(key)))
                 .flatMap(part -> new Details(catalogue).groupsOf(part, Map.of(), names).stream())
                 .map(values -> ByteBuffer.wrap(Group.pack(values)));
     }
 
-    private Stream<Map<String, String>> partsOf(Map<String, String> key) {
+    private Stream<Map<String, String>> partsOf(Map<String, String> key, Catalogue madeBy) {
         if (key.containsKey(catalogue.field())) {
             return Stream.of(key);
         }
         Map<String, String> wanted = new HashMap<>(key);
-        wanted.keySet().retainAll(catalogue.columns());
-        return (wanted.isEmpty() ? Stream.<String>empty() : catalogue.itemsWith(wanted)).map(item -> {
+        wanted.keySet().retainAll(madeBy.columns());
+        return (wanted.isEmpty() ? Stream.<String>empty() : madeBy.itemsWith(wanted)).map(item -> {
             itemsSearched++;
             Map<String, String> part = new HashMap<>(key);
             part.put(catalogue.field(), item);

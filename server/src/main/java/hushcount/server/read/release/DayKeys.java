@@ -24,6 +24,13 @@ public record DayKeys(Day day) {
         return day.plan().calibration().parameters().keys();
     }
 
+    /** The id of the catalogue that made a rollup's keys; empty if their fields came from the events. */
+    public String catalogueOf(int keyIndex) {
+        return specs().get(keyIndex).rule().fromCatalogue().isEmpty()
+                ? ""
+                : Objects.requireNonNullElse(day.plan().catalogue(), "");
+    }
+
     public boolean has(Set<String> fields) {
         return day.plan().calibration().parameters().indexOfKey(fields) >= 0;
     }

@@ -1,0 +1,86 @@
+package hushcount.server.catalogue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryTest {
+    private static final int TRACKS = 30;
+
+    private final Path folder;
+
+    HistoryTest(@TempDir Path folder) {
+        this.folder = folder;
+    }
+
+    private Catalogue store(List<List<String>> rows, Catalogue replaced, Set<String> needed) throws IOException {
+        Path file = Files.createTempFile(folder, "catalogue", "");
+        try (CatalogueWriter writer = new CatalogueWriter(file, "track")) {
+            for (List<String> row : rows) {
+                writer.add(row);
+            }
+            writer.finish(replaced, needed);
+        }
+        CheckedFile content = CheckedFile.open(file, () -> {});
+        return Catalogue.read(content.id(), content);
+    }
+
+    @Test
+    void everyNeededEditionReadsAsItWasStored() throws IOException {
+        Random random = new Random(1);
+        Map<String, List<List<String>>> needed = new LinkedHashMap<>();
+        List<List<String>> rows = new ArrayList<>();
+        Catalogue present = Catalogue.EMPTY;
+        for (int edition = 0; edition < 40; edition++) {
+            rows.removeIf(row -> random.nextInt(4) == 0 || !row.getLast().isEmpty());
+            String album = edition % 5 == 0 ? "Only in this edition" : "";
+            for (int added = 0; added < 10; added++) {
+                rows.add(List.of("t" + random.nextInt(TRACKS), "", "a" + random.nextInt(2), album));
+            }
+            present = store(rows, present, needed.keySet());
+            needed.put(present.id(), List.copyOf(rows));
+            for (var stored : needed.entrySet()) {
+                assertHolds(present.edition(stored.getKey()).orElseThrow(), stored.getValue());
+            }
+            needed.keySet().removeIf(_ -> random.nextInt(8) == 0);
+        }
+    }
+
+    private static void assertHolds(Catalogue edition, List<List<String>> rows) {
+        assertThat(edition.rows()).isEqualTo(rows.size());
+        assertThat(edition.columns().contains("album")).isEqualTo(!rows.getLast().getLast().isEmpty());
+        assertThat(edition.items()
+                        .flatMap(item -> edition.rowsOf(item).stream())
+                        .map(row -> List.of(row.item(), "", row.get("artist"), row.get("album"))))
+                .containsExactlyInAnyOrderElementsOf(rows);
+        assertThat(edition.itemsWith(Map.of("artist", "a1")))
+                .containsExactlyInAnyOrderElementsOf(
+                        rows.stream().filter(row -> row.contains("a1")).map(List::getFirst).distinct().toList());
+    }
+
+    @Test
+    void onlyChangedRowsOfNeededEditionsTakeRoom() throws IOException {
+        List<List<String>> rows = new ArrayList<>(IntStream.range(0, TRACKS).mapToObj(track -> List.of("t" + track, "Title")).toList());
+        Catalogue first = store(rows, Catalogue.EMPTY, Set.of());
+        List<Catalogue> stored = new ArrayList<>(List.of(first));
+        for (int edition = 1; edition < 5; edition++) {
+            rows.set(0, List.of("t0", "Title " + edition));
+            stored.add(store(rows, stored.getLast(), Set.of(first.id())));
+        }
+
+        assertThat(stored.stream().map(one -> stored.getLast().edition(one.id()).isPresent()))
+                .containsExactly(true, false, false, true, true);
+        assertThat(stored.getLast().places()).isEqualTo(TRACKS + 2);
+    }
+}
