@@ -3,7 +3,6 @@ package hushcount.server.catalogue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.WatchList;
@@ -21,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the operator has said about the values of one key field, its <i>items</i>: as a rule, tracks. An item has a row for
@@ -58,7 +58,11 @@ public final class Catalogue {
     }
 
     /** @param columns those of {@link #DETAILS} that some row fills */
-    record Summary(String field, List<String> columns, int rows, @JsonInclude(JsonInclude.Include.NON_NULL) History.@Nullable Size history) {
+    record Summary(
+            String field,
+            List<String> columns,
+            int rows,
+            @JsonInclude(JsonInclude.Include.NON_NULL) History.@Nullable Size history) {
         /** The length of each index. */
         int places() {
             return rows + (history == null ? 0 : history.formerRows());
@@ -327,7 +331,9 @@ public final class Catalogue {
 
     /** The offsets of this edition's rows whose item has this one's hash, in rising order. */
     private IntStream rowOffsetsOf(String item) {
-        return find(0, item).filter(place -> rangeAt(place).contains(editionNumber)).map(place -> (int) entry(0, place));
+        return find(0, item)
+                .filter(place -> rangeAt(place).contains(editionNumber))
+                .map(place -> (int) entry(0, place));
     }
 
     /** The places in an index that have this value's hash, whichever editions their rows are in. */
@@ -387,7 +393,11 @@ public final class Catalogue {
     ByteBuffer bytesOfRow(int offset) {
         ByteBuffer stored = file.at(offset, skip(file, offset, 1 + storedDetails) - offset);
         int emptyCellBytes = (DETAILS.size() - storedDetails) * Character.BYTES;
-        return emptyCellBytes == 0 ? stored : ByteBuffer.allocate(stored.remaining() + emptyCellBytes).put(stored).rewind();
+        return emptyCellBytes == 0
+                ? stored
+                : ByteBuffer.allocate(stored.remaining() + emptyCellBytes)
+                        .put(stored)
+                        .rewind();
     }
 
     static ByteBuffer bytesOfRow(Bytes file, int offset) {

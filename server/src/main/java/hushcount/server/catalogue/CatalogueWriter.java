@@ -2,7 +2,6 @@ package hushcount.server.catalogue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Set;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import java.io.BufferedOutputStream;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap. */
@@ -97,10 +97,12 @@ public final class CatalogueWriter implements Closeable {
             Catalogue.Bytes written = map(arena);
             long[] index = sortedBy(0, written, new long[rows]);
             requireFewRowsOfEachItem(index, written);
-            HistoryWriter history = neededEditions.isEmpty() || !replaced.field().equals(field)
-                    ? null
-                    : new HistoryWriter(replaced, neededEditions, written, index);
-            var summary = new Catalogue.Summary(field, columns(), rows, history == null ? null : history.sizeBeside(columns()));
+            HistoryWriter history =
+                    neededEditions.isEmpty() || !replaced.field().equals(field)
+                            ? null
+                            : new HistoryWriter(replaced, neededEditions, written, index);
+            var summary = new Catalogue.Summary(
+                    field, columns(), rows, history == null ? null : history.sizeBeside(columns()));
             if (history != null) {
                 requireRoomFor(history, summary);
                 history.writeFormerRows(out);
@@ -123,7 +125,8 @@ public final class CatalogueWriter implements Closeable {
     private Catalogue.Bytes map(Arena arena) throws IOException {
         out.flush();
         try (FileChannel channel = FileChannel.open(path)) {
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer()::slice;
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .asByteBuffer()::slice;
         }
     }
 

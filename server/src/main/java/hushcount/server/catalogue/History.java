@@ -55,7 +55,8 @@ record History(Catalogue.Bytes file, int offset, int places, Size size) {
     private static final int EDITION_BYTES = ID_BYTES + Integer.BYTES + 1;
 
     Range rangeAt(int place) {
-        return Range.unpack(file.at(offset + place * Integer.BYTES, Integer.BYTES).getInt());
+        return Range.unpack(
+                file.at(offset + place * Integer.BYTES, Integer.BYTES).getInt());
     }
 
     /** It searches from the newest, since most reads are of recent days. */
@@ -70,7 +71,12 @@ record History(Catalogue.Bytes file, int offset, int places, Size size) {
         String id = readId(entry);
         int rows = entry.getInt();
         int bits = entry.get();
-        return new Edition(id, rows, Catalogue.DETAILS.stream().filter(column -> (bits & bitOf(column)) != 0).toList());
+        return new Edition(
+                id,
+                rows,
+                Catalogue.DETAILS.stream()
+                        .filter(column -> (bits & bitOf(column)) != 0)
+                        .toList());
     }
 
     private ByteBuffer entryOf(int number) {

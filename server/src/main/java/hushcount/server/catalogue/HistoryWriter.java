@@ -32,7 +32,8 @@ final class HistoryWriter {
         List<History.Edition> editions = replaced.editions();
         keptBefore = new int[editions.size() + 1];
         for (int number = 0; number < editions.size(); number++) {
-            if (number == editions.size() - 1 || needed.contains(editions.get(number).id())) {
+            if (number == editions.size() - 1
+                    || needed.contains(editions.get(number).id())) {
                 kept.add(editions.get(number));
             }
             keptBefore[number + 1] = kept.size();
@@ -69,8 +70,11 @@ final class HistoryWriter {
     /** The place of a new row that equals a replaced one and continues no other, or -1. */
     private int placeOfSame(long entry, Catalogue.Bytes newRows, long[] itemIndex, int from) {
         ByteBuffer row = replaced.bytesOfRow((int) entry);
-        for (int place = from; place < itemIndex.length && itemIndex[place] >> Integer.SIZE == entry >> Integer.SIZE; place++) {
-            if (firstEditions[place] == kept.size() && Catalogue.bytesOfRow(newRows, (int) itemIndex[place]).equals(row)) {
+        for (int place = from;
+                place < itemIndex.length && itemIndex[place] >> Integer.SIZE == entry >> Integer.SIZE;
+                place++) {
+            if (firstEditions[place] == kept.size()
+                    && Catalogue.bytesOfRow(newRows, (int) itemIndex[place]).equals(row)) {
                 return place;
             }
         }
@@ -107,9 +111,10 @@ final class HistoryWriter {
         int newRow = 0;
         int formerRow = 0;
         for (long entry : itemIndex) {
-            out.writeInt((int) entry < firstFormerOffset
-                    ? new History.Range(firstEditions[newRow++], kept.size()).packed()
-                    : (int) formerRows[formerRow++]);
+            out.writeInt(
+                    (int) entry < firstFormerOffset
+                            ? new History.Range(firstEditions[newRow++], kept.size()).packed()
+                            : (int) formerRows[formerRow++]);
         }
         for (History.Edition edition : kept) {
             edition.writeTo(out);

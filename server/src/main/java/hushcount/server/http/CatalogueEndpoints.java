@@ -1,8 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.view.View;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -13,6 +10,7 @@ import hushcount.server.read.Access;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, describes and removes the catalogue. */
@@ -100,9 +100,10 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
 
     private Catalogue storedIn(View view) {
         return Catalogue.of(view, store)
-                .orElseThrow(() -> new Refusal(
-                        503,
-                        "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it first."));
+                .orElseThrow(
+                        () -> new Refusal(
+                                503,
+                                "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it first."));
     }
 
     private void remove(Exchange exchange) throws IOException {

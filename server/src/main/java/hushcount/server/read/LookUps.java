@@ -3,7 +3,6 @@ package hushcount.server.read;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Group;
@@ -153,10 +152,7 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(
-                period.end(),
-                KeyCompletion.ofChanges(movers.stops(), catalogue),
-                room);
+        KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), catalogue), room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
                 new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);

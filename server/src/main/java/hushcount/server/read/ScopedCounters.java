@@ -1,6 +1,5 @@
 package hushcount.server.read;
 
-import java.util.HashMap;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.admin.Refusal;
@@ -13,6 +12,7 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +36,9 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
                 int keyIndex = KeyCodec.keyIndex(key, 0);
                 // Estimates need the tallies, which no request can name.
                 if (!Tallies.isTally(keyIndex)) {
-                    require(fields.decode(key), makers.computeIfAbsent(keyIndex, _ -> seen.makerOf(fields.catalogueOf(keyIndex))));
+                    require(
+                            fields.decode(key),
+                            makers.computeIfAbsent(keyIndex, _ -> seen.makerOf(fields.catalogueOf(keyIndex))));
                 }
             }
         }

@@ -59,19 +59,25 @@ class HistoryTest {
 
     private static void assertHolds(Catalogue edition, List<List<String>> rows) {
         assertThat(edition.rows()).isEqualTo(rows.size());
-        assertThat(edition.columns().contains("album")).isEqualTo(!rows.getLast().getLast().isEmpty());
+        assertThat(edition.columns().contains("album"))
+                .isEqualTo(!rows.getLast().getLast().isEmpty());
         assertThat(edition.items()
                         .flatMap(item -> edition.rowsOf(item).stream())
                         .map(row -> List.of(row.item(), "", row.get("artist"), row.get("album"))))
                 .containsExactlyInAnyOrderElementsOf(rows);
         assertThat(edition.itemsWith(Map.of("artist", "a1")))
-                .containsExactlyInAnyOrderElementsOf(
-                        rows.stream().filter(row -> row.contains("a1")).map(List::getFirst).distinct().toList());
+                .containsExactlyInAnyOrderElementsOf(rows.stream()
+                        .filter(row -> row.contains("a1"))
+                        .map(List::getFirst)
+                        .distinct()
+                        .toList());
     }
 
     @Test
     void onlyChangedRowsOfNeededEditionsTakeRoom() throws IOException {
-        List<List<String>> rows = new ArrayList<>(IntStream.range(0, TRACKS).mapToObj(track -> List.of("t" + track, "Title")).toList());
+        List<List<String>> rows = new ArrayList<>(IntStream.range(0, TRACKS)
+                .mapToObj(track -> List.of("t" + track, "Title"))
+                .toList());
         Catalogue first = store(rows, Catalogue.EMPTY, Set.of());
         List<Catalogue> stored = new ArrayList<>(List.of(first));
         for (int edition = 1; edition < 5; edition++) {

@@ -18,7 +18,6 @@ import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.Table;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,11 +99,7 @@ class LargeReadTest extends WithStagedNode {
 
     private Table lookUpHit() {
         Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
-        return new LookUps(
-                        Environment.SYSTEM,
-                        node.counters,
-                        new Catalogues(releases, node.catalogue).current(),
-                        room)
+        return new LookUps(Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), room)
                 .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }
 

@@ -34,7 +34,8 @@ public record KeyFilter(
         int itemField,
         Map<String, String> details,
         Scope scope,
-        List<String> names, String madeBy) {
+        List<String> names,
+        String madeBy) {
     public KeyFilter {
         details = Map.copyOf(details);
         fields = Map.copyOf(fields);
@@ -95,7 +96,8 @@ public record KeyFilter(
                 in.readInt(),
                 details,
                 Scope.readFrom(in),
-                names, in.readString());
+                names,
+                in.readString());
     }
 
     public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {

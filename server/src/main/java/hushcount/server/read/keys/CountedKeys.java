@@ -49,15 +49,17 @@ final class CountedKeys {
 
     /** The days on which the catalogue made a rollup's keys, the latest first. */
     List<CountedDay> daysOf(KeySpec rollup) {
-        return byRollup.computeIfAbsent(rollup.fields(), fields -> ends.stream()
-                .<CountedDay>mapMulti((end, days) -> {
-                    int keyIndex = end.parameters().indexOfKey(Set.copyOf(fields));
-                    String id = keyIndex < 0 ? "" : end.keys().catalogueOf(keyIndex);
-                    if (!id.isEmpty()) {
-                        days.accept(new CountedDay(end, present.edition(id)));
-                    }
-                })
-                .toList());
+        return byRollup.computeIfAbsent(
+                rollup.fields(),
+                fields -> ends.stream()
+                        .<CountedDay>mapMulti((end, days) -> {
+                            int keyIndex = end.parameters().indexOfKey(Set.copyOf(fields));
+                            String id = keyIndex < 0 ? "" : end.keys().catalogueOf(keyIndex);
+                            if (!id.isEmpty()) {
+                                days.accept(new CountedDay(end, present.edition(id)));
+                            }
+                        })
+                        .toList());
     }
 
     /** The latest day whose catalogue lacked a key. The days before a release miss nothing of it, and do not count. */
@@ -66,7 +68,8 @@ final class CountedKeys {
         return daysOf(rollup).stream()
                 .filter(day -> day.catalogue
                         .filter(edition -> lacksByEdition.computeIfAbsent(
-                                edition.id(), _ -> rowsOf(key, rollup, edition).findAny().isEmpty()))
+                                edition.id(),
+                                _ -> rowsOf(key, rollup, edition).findAny().isEmpty()))
                         .isPresent())
                 .findFirst()
                 .filter(day -> !comesOutAfter(key, rollup, day.end));
@@ -75,7 +78,8 @@ final class CountedKeys {
     private boolean comesOutAfter(Map<String, String> key, KeySpec rollup, Release end) {
         String time = WatchList.timeOf(end.minute());
         return rowsOf(key, rollup, present).findAny().isPresent()
-                && rowsOf(key, rollup, present).allMatch(row -> row.get(Catalogue.RELEASED).compareTo(time) > 0);
+                && rowsOf(key, rollup, present)
+                        .allMatch(row -> row.get(Catalogue.RELEASED).compareTo(time) > 0);
     }
 
     /** The rows that give a rollup this key. It may leave out an id, or the name beside one. */

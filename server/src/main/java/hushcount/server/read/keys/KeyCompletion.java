@@ -1,13 +1,12 @@
 package hushcount.server.read.keys;
 
-import hushcount.server.read.keys.CountedKeys.CountedDay;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
-import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.read.keys.CountedKeys.CountedDay;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
 import java.util.HashMap;
@@ -31,7 +30,7 @@ public final class KeyCompletion {
 
     private static final int MOST_NAMED_CHOICES = 10;
 
-    /** @param byItems some day's rollup did not count the key, so it stands for the present catalogue's items */
+    /** With {@code byItems}, some day's rollup did not count the key, so it stands for the present catalogue's items */
     public record Completed(Map<String, String> key, boolean byItems) {}
 
     private final Release last;
@@ -46,13 +45,15 @@ public final class KeyCompletion {
         last = stops.getLast().release();
         this.naming = naming;
         this.catalogue = catalogue;
-        everyDay = new CountedKeys(Stream.concat(Stop.daysOf(stops).stream(), Stream.of(last)).toList(), catalogue);
+        everyDay = new CountedKeys(
+                Stream.concat(Stop.daysOf(stops).stream(), Stream.of(last)).toList(), catalogue);
         unbridgedDays = new CountedKeys(unbridged, catalogue);
     }
 
     /** For rows that have totals, and perhaps changes beside them. */
     public static KeyCompletion ofTotals(List<Stop> stops, Catalogue catalogue) {
-        return new KeyCompletion(stops, stops.stream().map(Stop::release).toList(), Naming.ofTotals(stops, catalogue), catalogue);
+        return new KeyCompletion(
+                stops, stops.stream().map(Stop::release).toList(), Naming.ofTotals(stops, catalogue), catalogue);
     }
 
     public static KeyCompletion ofChanges(List<Stop> stops, Catalogue catalogue) {
@@ -86,7 +87,9 @@ public final class KeyCompletion {
      */
     public Completed withIds(Map<String, String> key, List<String> labels) {
         return rollupOf(key, labels)
-                .map(rollup -> labels.stream().allMatch(name -> key.containsKey(name) || rollup.fields().contains(name))
+                .map(rollup -> labels.stream()
+                                .allMatch(name ->
+                                        key.containsKey(name) || rollup.fields().contains(name))
                         ? complete(key, rollup)
                         : new Completed(key, true))
                 .orElse(new Completed(key, false));
@@ -102,7 +105,8 @@ public final class KeyCompletion {
                 && !catalogue.columns().contains(name));
         return last.keys()
                 .namedBy(names)
-                .filter(rollup -> CountedKeys.haveDetails(rollup) && naming.rollups().contains(Set.copyOf(rollup.fields())));
+                .filter(rollup ->
+                        CountedKeys.haveDetails(rollup) && naming.rollups().contains(Set.copyOf(rollup.fields())));
     }
 
     private Completed complete(Map<String, String> key, KeySpec rollup) {
@@ -122,7 +126,10 @@ public final class KeyCompletion {
                 : new Refusal(
                         404,
                         "The rollup %s did not count %s on %s, since that day's catalogue lacked it. Names must match exactly."
-                                .formatted(rollup.fields(), CountedKeys.detailsOf(key, rollup), missed.get().date()));
+                                .formatted(
+                                        rollup.fields(),
+                                        CountedKeys.detailsOf(key, rollup),
+                                        missed.get().date()));
     }
 
     /** Without the day's catalogue, only a key in full can be read. */
@@ -196,7 +203,8 @@ public final class KeyCompletion {
         if (day.catalogue().isEmpty()) {
             return Optional.of(wanted.orElseThrow(() -> catalogueGone(
                     day,
-                    "Give the time of release in place of \"release\"; top %s=release shows the times.".formatted(WatchList.FIELD))));
+                    "Give the time of release in place of \"release\"; top %s=release shows the times."
+                            .formatted(WatchList.FIELD))));
         }
         int latest = day.end().minute();
         int earliest = Minutes.firstOf(Minutes.day(latest)) - WatchList.MINUTES + 1;
@@ -210,7 +218,10 @@ public final class KeyCompletion {
     }
 
     private static Refusal catalogueGone(CountedDay day, String advice) {
-        return new Refusal(400, "The catalogue that %s was counted with is not on this node any more. %s".formatted(day.date(), advice));
+        return new Refusal(
+                400,
+                "The catalogue that %s was counted with is not on this node any more. %s"
+                        .formatted(day.date(), advice));
     }
 
     public Refusal notWatched() {

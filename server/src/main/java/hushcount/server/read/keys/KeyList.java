@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -144,7 +143,10 @@ public final class KeyList {
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
     void add(Map<String, String> key) {
         int namedBefore = named;
-        addEach(byItems && completion.hasItems(key) ? new KeyCompletion.Completed(key, true) : completion.withIds(key, groupBy));
+        addEach(
+                byItems && completion.hasItems(key)
+                        ? new KeyCompletion.Completed(key, true)
+                        : completion.withIds(key, groupBy));
         if (named == namedBefore) {
             throw completion.notWatched();
         }

@@ -54,7 +54,9 @@ final class Overlaps {
         boolean shared = false;
         for (int at = 0; at < derived.size() && derived.size() > 1 && !shared; at++) {
             byte[] key = derived.get(at);
-            for (Iterator<Map<String, String>> own = partsOf(day.decode(key), makerOf(key)).iterator(); own.hasNext() && !shared; ) {
+            for (Iterator<Map<String, String>> own =
+                            partsOf(day.decode(key), makerOf(key)).iterator();
+                    own.hasNext() && !shared; ) {
                 Map<String, String> part = new TreeMap<>(own.next());
                 part.keySet().removeAll(columnsOf(key));
                 byte[] packed = KeyCodec.encode(KeyCodec.keyIndex(key, 0), List.copyOf(part.values()));
@@ -69,7 +71,9 @@ final class Overlaps {
 
     /** A duet that has been withdrawn since is still in both artists' keys of that day. */
     private Catalogue makerOf(byte[] key) {
-        return makers.computeIfAbsent(KeyCodec.keyIndex(key, 0), keyIndex -> catalogue.edition(day.catalogueOf(keyIndex)).orElse(catalogue));
+        return makers.computeIfAbsent(
+                KeyCodec.keyIndex(key, 0),
+                keyIndex -> catalogue.edition(day.catalogueOf(keyIndex)).orElse(catalogue));
     }
 
     private List<String> columnsOf(byte[] key) {
