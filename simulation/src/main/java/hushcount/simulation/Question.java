@@ -18,7 +18,6 @@ import hushcount.server.read.row.Table;
 import hushcount.server.view.View;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -69,9 +68,7 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
-            case LOOK_UP ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
-                        .one(release, period, key);
+            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->
                 new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .many(release, null, catalogue(fields, Map.of()));

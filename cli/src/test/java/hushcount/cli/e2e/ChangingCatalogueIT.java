@@ -2,9 +2,6 @@ package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.local.LocalCluster;
@@ -23,6 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Reads of rollups and the watch list, without noise, across midnight and after the catalogue that counted them was replaced. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -163,7 +163,9 @@ class ChangingCatalogueIT {
 
     @Test
     void aLabelsTopHasTheArtistsWhoseCountedTracksWereAllItsOwn() {
-        assertThat(harbour.read("/v1/top?key=artist,region&minute=2026-03-06").require().findValuesAsString("artist"))
+        assertThat(harbour.read("/v1/top?key=artist,region&minute=2026-03-06")
+                        .require()
+                        .findValuesAsString("artist"))
                 .containsExactlyInAnyOrder("Bo", "Cy", "Eve");
     }
 
@@ -180,11 +182,14 @@ class ChangingCatalogueIT {
 
     @Test
     void anArtistWhomNoCatalogueHadIsRefused() {
-        assertThat(analyst.read("/v1/counts?artist=Nobody&artist_id=n1&region=US").status()).isEqualTo(404);
+        assertThat(analyst.read("/v1/counts?artist=Nobody&artist_id=n1&region=US")
+                        .status())
+                .isEqualTo(404);
     }
 
     @Test
     void aReleasesTimeIsKnownAfterItsCatalogueWasReplaced() {
-        assertThat(read("count", "track=evening&first_plays_since=release&minute=2026-03-06")).isEqualTo(FANS);
+        assertThat(read("count", "track=evening&first_plays_since=release&minute=2026-03-06"))
+                .isEqualTo(FANS);
     }
 }
