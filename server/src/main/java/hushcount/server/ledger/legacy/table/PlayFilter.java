@@ -257,7 +257,7 @@ final class PlayFilter {
 
     private void addFilter(long head, double bits) {
         int lineCount = Math.max(1, (int) Math.ceil(bits / plannedBitsInLine()));
-        RawMemory.copy(describe(head, 0), describe(head, 1), filters(head) * Long.BYTES);
+        RawMemory.copy(describe(head, 0), describe(head, 1), (long) filters(head) * Long.BYTES);
         RawMemory.putInt(describe(head, 0), 0, lines.add(lineCount));
         RawMemory.putInt(describe(head, 0), Integer.BYTES, lineCount);
         RawMemory.putChar(head, COUNT, filters(head) + 1);
