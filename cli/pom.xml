@@ -164,7 +164,7 @@
       </activation>
       <build>
         <plugins>
-          <!-- A real schema registry, for SchemaRegistryIT. -->
+          <!-- A real schema registry, for SchemaRegistryIT, and a real sign-on provider, for the browser tests. -->
           <plugin>
             <artifactId>maven-dependency-plugin</artifactId>
             <executions>
@@ -185,6 +185,25 @@
                     </artifactItem>
                   </artifactItems>
                   <outputDirectory>${project.build.directory}/registry</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>keycloak</id>
+                <phase>pre-integration-test</phase>
+                <goals>
+                  <goal>copy</goal>
+                </goals>
+                <configuration>
+                  <artifactItems>
+                    <artifactItem>
+                      <groupId>org.keycloak</groupId>
+                      <artifactId>keycloak-quarkus-dist</artifactId>
+                      <version>26.7.3</version>
+                      <type>tar.gz</type>
+                      <destFileName>keycloak.tar.gz</destFileName>
+                    </artifactItem>
+                  </artifactItems>
+                  <outputDirectory>${project.build.directory}</outputDirectory>
                 </configuration>
               </execution>
             </executions>

@@ -1,4 +1,4 @@
-import { token } from "./session.js";
+import { credential } from "./session.js";
 
 const PATIENCE_MILLIS = 10_000;
 const MOST_TRIES = 10;
@@ -38,7 +38,7 @@ let quietUntil = 0;
  * @param {RequestInit} [init]
  */
 export async function request(url, init) {
-  const headers = { Authorization: `Bearer ${encodeURI(token() ?? "")}`, "Content-Type": "application/json" };
+  const headers = { Authorization: `Bearer ${encodeURI(await credential())}`, "Content-Type": "application/json" };
   for (let tries = 1; ; tries++) {
     if (performance.now() < quietUntil) await new Promise((wake) => setTimeout(wake, quietUntil - performance.now()));
     const response = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MILLIS), ...init, headers }).catch(() => {

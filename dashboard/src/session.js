@@ -1,10 +1,16 @@
 import { linkTo, setting } from "./address.js";
 import { byId, inputById, say } from "./dom.js";
+import { finishSignOn, forgetSignOn, offerProviders, renewed } from "./sign-on.js";
+
+await finishSignOn();
 
 /** A page serves one token, so that nothing which was read with it can show under another. */
 let ownToken = takeTokenFromAddress();
 
 export const token = () => (sessionStorage.getItem("token") === ownToken ? ownToken : null);
+
+/** What a request presents. After a sign-on, that is the newest ID token of the same person. */
+export const credential = () => renewed(token() ?? "");
 
 /** Moves a token out of the address, so that it is in no link that is shared. */
 function takeTokenFromAddress() {
@@ -26,6 +32,7 @@ function followToken() {
 export function refuseToken(refusal) {
   if (!token()) return;
   sessionStorage.removeItem("token");
+forgetSignOn();
   ownToken = null;
   say("refusal", refusal);
   ["freshness", "delay", "problem"].forEach((id) => say(id, ""));
@@ -36,12 +43,15 @@ export function refuseToken(refusal) {
 function showSession() {
   byId("sign-out").hidden = !token();
   byId("sign-in").hidden = Boolean(token());
-  if (!token()) byId("token").focus();
+  if (token()) return;
+  byId("token").focus();
+  offerProviders();
 }
 
 export function watchSession() {
   byId("sign-out").onclick = () => {
     sessionStorage.removeItem("token");
+forgetSignOn();
     followToken();
   };
   byId("sign-in").onsubmit = (event) => {

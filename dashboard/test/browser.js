@@ -9,8 +9,8 @@ import { startCluster } from "./cluster.js";
 export const PHONE = { viewport: { width: 360, height: 740 } };
 
 /**
- * A cluster and a browser for one file's tests. Any script error, breach of the content policy or request to another
- * origin fails the test.
+ * A cluster and a browser for one file's tests. Any script error, breach of the content policy or request to an origin
+ * that is not among `origins` fails the test.
  * @param {string} settings TOML
  * @param {string} start
  */
@@ -22,6 +22,7 @@ export async function startDashboard(settings, start) {
   const cluster = await startCluster(settings, start);
   /** @type {string[]} */
   const complaints = [];
+  const origins = new Set([cluster.url]);
   after(() => Promise.all([browser.close(), cluster.stop()]));
   afterEach(async () => {
     const pages = browser.contexts().flatMap((context) => context.pages());
@@ -39,11 +40,11 @@ export async function startDashboard(settings, start) {
     page.setDefaultTimeout(30_000);
     page.on("pageerror", (error) => complaints.push(error.message));
     page.on("console", (line) => line.text().startsWith("Failed to load resource") || complaints.push(line.text()));
-    page.on("request", (request) => new URL(request.url()).origin === cluster.url || complaints.push(request.url()));
+    page.on("request", (request) => origins.has(new URL(request.url()).origin) || complaints.push(request.url()));
     await page.goto(`${cluster.url}/#${new URLSearchParams({ token: cluster.tokens.analyst, ...address })}`);
     return page;
   }
-  return { cluster, open };
+  return { cluster, open, origins };
 }
 
 /** @type {(page: Page, selector: string, text: string | RegExp) => Promise<void>} */

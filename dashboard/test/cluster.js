@@ -8,14 +8,14 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const LAUNCHER = fileURLToPath(new URL("../../bin/hushcount", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../bin/hushcount", import.meta.url));
 const NODES = 3;
 const PORTS_APART = 10;
 const PATIENCE_MILLIS = 180_000;
 
 /** @param {() => boolean | Promise<boolean>} condition */
-async function until(condition) {
-  for (const deadline = Date.now() + PATIENCE_MILLIS; !(await condition()); await sleep(100)) {
+export async function until(condition, patience = PATIENCE_MILLIS) {
+  for (const deadline = Date.now() + patience; !(await condition()); await sleep(100)) {
     assert.ok(Date.now() < deadline, `still not true: ${condition}`);
   }
 }
@@ -27,7 +27,7 @@ const isFree = (port) =>
     server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
   });
 
-async function findPorts() {
+export async function findPorts() {
   for (;;) {
     // The Java tests, which run meanwhile, keep out of this range.
     const first = 23_000 + Math.floor(Math.random() * 900);
@@ -105,10 +105,12 @@ export async function startCluster(settings, start) {
       const minute = new Date(Date.parse(now) - 60_000).toISOString();
       await call("analyst", `releases/stream?from=${minute}&to=${minute}`);
     },
+    /** @param {string[]} words */
+    admin: async (...words) => assert.deepEqual(await once(launch("admin", ...words), "exit"), [0, null]),
     /** @param {string} changed TOML */
     async configure(changed) {
       writeFileSync(settingsFile, changed);
-      assert.deepEqual(await once(launch("admin", "config", "apply", settingsFile), "exit"), [0, null]);
+      await this.admin("config", "apply", settingsFile);
     },
 
     /** @param {"SIGSTOP" | "SIGCONT"} signal */

@@ -390,7 +390,7 @@ paths:
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim) it is for that group's members, and its secret opens nothing.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}
@@ -440,6 +440,38 @@ paths:
       summary: This node's metrics (role monitor)
       responses:
         "200": {description: Prometheus's text format., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-on:
+    get:
+      summary: The OpenID Connect providers at which people can sign in
+      security: []
+      responses:
+        "200": {description: "Under providers, each one's issuer and client.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-on/{step}:
+    post:
+      summary: A step towards an ID token, which serves as a bearer token
+      security: []
+      parameters:
+        - name: step
+          in: path
+          required: true
+          schema:
+            enum: [start, finish, renew, start-device, finish-device]
+          example: start-device
+        - name: Hushcount-Sign-On
+          in: header
+          description: >-
+            The step's parameters, encoded as a query is. Where there are several providers, issuer and client choose one.
+            start takes redirect_uri. finish takes that, the code from the provider, and start's code_verifier and nonce.
+            renew takes refresh_token, and finish-device takes device_code.
+          schema: {type: string}
+      responses:
+        "200":
+          description: >-
+            start gives url, state, nonce and code_verifier, and start-device the answer of RFC 8628. The others give token,
+            expires_in and perhaps refresh_token, or pending while nobody has answered a device's request.
+          content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:

@@ -1,5 +1,7 @@
 package hushcount.cli;
 
+import hushcount.cli.read.LoginCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -59,6 +61,7 @@ public final class Main {
             SendCommand.class,
             ReplayCommand.class,
             PlanCommand.class,
+            LoginCommand.class,
             GetCommand.class,
             TopCommand.class,
             ExportCommand.class,

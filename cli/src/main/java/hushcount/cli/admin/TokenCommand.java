@@ -1,5 +1,8 @@
 package hushcount.cli.admin;
 
+import picocli.CommandLine.ArgGroup;
+import hushcount.server.identity.SignOn;
+
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
 import hushcount.formats.Json;
@@ -73,7 +76,8 @@ final class TokenCommand {
                             converter = PerSecond.class,
                             description = "An analyst's reads a second on each node (default: 1000/s).")
                     @Nullable
-                    Integer rate)
+                    Integer rate,
+            @ArgGroup(exclusive = false, heading = "%nFor the members of a group who use single sign-on, with no secret:%n") @Nullable GroupOptions group)
             throws IOException {
         Grant grant = grantOf(where == null ? List.of() : where, seeAhead, rate);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
@@ -81,9 +85,9 @@ final class TokenCommand {
         }
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-        admin.request(new AdminRequest.CreateToken(
-                Token.of(name, role, secret).expiringAt(expires).granted(grant)));
-        System.out.println(secret);
+        Token token = Token.of(name, role, secret).expiringAt(expires).granted(grant);
+        admin.request(new AdminRequest.CreateToken(group == null ? token : group.receive(token)));
+        System.out.println(group == null ? secret : "Members of " + group.group + " can now sign in as " + name + ".");
     }
 
     private static Grant grantOf(List<String> conditions, boolean seeAhead, @Nullable Integer rate) {
@@ -104,13 +108,14 @@ final class TokenCommand {
 
     @Command(name = "list", header = "List the tokens' names, roles, ends and grants.")
     void list() throws IOException {
-        Table table = new Table(List.of("name", "role", "expires", "grant"));
+        Table table = new Table(List.of("name", "role", "expires", "grant", "sign-on"));
         for (JsonNode token : admin.request(new AdminRequest.ListTokens()).required("tokens")) {
             table.add(
                     token.required("name").asString(),
                     token.required("role").asString().toLowerCase(Locale.ROOT),
                     token.path("expires").asString("never"),
-                    token.has("grant") ? Json.MAPPER.treeToValue(token.get("grant"), Grant.class) : "");
+                    token.has("grant") ? Json.MAPPER.treeToValue(token.get("grant"), Grant.class) : "",
+token.has("sign_on") ? Json.MAPPER.treeToValue(token.get("sign_on"), SignOn.class) : "");
         }
         System.out.println(table);
     }

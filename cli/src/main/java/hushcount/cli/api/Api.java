@@ -204,6 +204,14 @@ public final class Api {
                 .require();
     }
 
+    /** One step of a sign-on, at any node. */
+    public JsonNode signOn(String step, Map<String, String> parameters) {
+        HttpRequest.Builder request = request()
+                .header("Hushcount-Sign-On", withQuery("", parameters).replaceFirst("^\\?", ""))
+                .POST(BodyPublishers.noBody());
+        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE)).require();
+    }
+
     /** Posts a file, and waits out a failover like {@link #admin}. */
     public JsonNode upload(String path, Path file, Map<String, String> headers) throws IOException {
         return offer(path, file, headers).require();

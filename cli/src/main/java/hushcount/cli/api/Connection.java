@@ -1,5 +1,7 @@
 package hushcount.cli.api;
 
+import hushcount.server.identity.NodeAddress;
+
 import hushcount.client.HushcountClient;
 import hushcount.server.identity.Role;
 import java.io.IOException;
@@ -128,7 +130,7 @@ public final class Connection {
         try {
             URI url = new URI(text.strip());
             if (url.getHost() != null && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-                if (url.getScheme().equals("http") && !isLoopback(url.getHost())) {
+                if (url.getScheme().equals("http") && !NodeAddress.isLoopback(url.getHost())) {
                     throw refusal.apply(url + " would carry the token in clear text. Beyond loopback, use https://");
                 }
                 return url;
@@ -140,10 +142,5 @@ public final class Connection {
             throw refusal.apply("'" + text + "': " + UNDERSCORE_IN_HOST);
         }
         throw refusal.apply("'" + text + "' is not a node's URL, such as " + DEFAULT_URL);
-    }
-
-    /** Judged by the name alone, which need not resolve on this machine. */
-    public static boolean isLoopback(String host) {
-        return host.matches("localhost|127(\\.\\d+){3}|::1|\\[::1]");
     }
 }

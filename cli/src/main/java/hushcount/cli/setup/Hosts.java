@@ -1,5 +1,6 @@
 package hushcount.cli.setup;
 
+
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.server.identity.NodeAddress;
@@ -88,7 +89,7 @@ public final class Hosts {
     }
 
     public static boolean isLoopback(NodeAddress node) {
-        return Connection.isLoopback(node.host());
+        return NodeAddress.isLoopback(node.host());
     }
 
     public static URI url(NodeAddress node, boolean plainHttp) {

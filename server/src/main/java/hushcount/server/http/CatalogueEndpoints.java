@@ -75,7 +75,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
-        store.store(exchange.token().name(), null, file -> {
+        store.store(exchange.bearer().name(), null, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 warnings.addAll(input.copy(body, writer));
                 exchange.reserve((long) Long.BYTES * writer.rows());
@@ -91,7 +91,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     private void remove(Exchange exchange) throws IOException {
-        store.store(exchange.token().name(), null, file -> {
+        store.store(exchange.bearer().name(), null, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, "")) {
                 writer.finish();
             }

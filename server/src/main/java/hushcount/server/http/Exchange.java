@@ -23,15 +23,19 @@ record Exchange(
         String segment,
         Reply reply,
         @Nullable Caller caller) {
-    record Caller(Token token, Admission.Ticket ticket, TokenLimits limits) {}
+    record Caller(Bearer bearer, Admission.Ticket ticket, TokenLimits limits) {}
 
     /** Whether the request names that media type itself, and not only by a wildcard. */
     boolean accepts(String mediaType) {
         return request.getHeaders().contains(HttpHeader.ACCEPT, mediaType);
     }
 
+    Bearer bearer() {
+        return Objects.requireNonNull(caller).bearer();
+    }
+
     Token token() {
-        return Objects.requireNonNull(caller).token();
+        return bearer().token();
     }
 
     /** Returns how long the look-up must wait, or refuses it with 429. */

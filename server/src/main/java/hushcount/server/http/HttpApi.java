@@ -6,6 +6,7 @@ import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.http.signon.Providers;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.Access;
@@ -73,6 +74,7 @@ public final class HttpApi implements AutoCloseable {
             throws IOException {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
         Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
+        Providers providers = new Providers();
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(
@@ -95,6 +97,7 @@ public final class HttpApi implements AutoCloseable {
                                 .routes(),
                         new CatalogueEndpoints(releases, access, catalogue).routes(),
                         new BackupEndpoints(backups).routes(),
+                        new SignOnEndpoints(releases, providers).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)
                 .toList();
@@ -103,7 +106,7 @@ public final class HttpApi implements AutoCloseable {
                 routes,
                 connections,
                 lanes,
-                new Tokens(views, releases, controller, health),
+                new Tokens(views, releases, controller, health, providers),
                 new TokenLimits(
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),

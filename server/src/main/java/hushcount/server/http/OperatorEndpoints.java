@@ -182,7 +182,7 @@ final class OperatorEndpoints {
         }
         JsonNode answer = Waiting.await(
                 Environment.SYSTEM,
-                controller.admin(exchange.token().name(), request),
+                controller.admin(exchange.bearer().name(), request),
                 FOR_CONTROLLER,
                 "The controller did not answer. The request may or may not have been carried out.");
         if (request instanceof AdminRequest.SetClock

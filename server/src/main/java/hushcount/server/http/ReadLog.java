@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.identity.Token;
 import java.util.Set;
 import org.eclipse.jetty.server.Request;
 import org.slf4j.Logger;
@@ -18,10 +17,10 @@ final class ReadLog {
     private ReadLog() {}
 
     /** A stream may go on for days, so it gets a line when it opens too. */
-    static void noteStart(Request request, Route route, Token token) {
+    static void noteStart(Request request, Route route, String reader) {
         if (route.lane() == RequestClass.STREAM
                 || (route.lane() == RequestClass.READ && !POLLS.contains(route.path()))) {
-            request.setAttribute(READER, token.name());
+            request.setAttribute(READER, reader);
         }
         if (route.lane() == RequestClass.STREAM) {
             write(request, "opened");

@@ -62,8 +62,10 @@ final class ReleaseStream {
         Duration patience = Duration.ZERO;
         for (int minute = Math.max(from, releases.view().firstPossibleMinute()); minute <= to; patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
-            if (!view.topology().tokens().contains(exchange.token())
-                    || !TokenExpiry.works(exchange.token(), views.realTime(Environment.SYSTEM))) {
+            if (!exchange.bearer()
+                    .holdsAmong(
+                            view.topology().tokens(),
+                            token -> TokenExpiry.works(token, views.realTime(Environment.SYSTEM)))) {
                 throw new Refusal(401, "The token was revoked or has expired.");
             }
             if (minute < view.progress().nextMinute()) {

@@ -138,11 +138,12 @@ final class Router extends Handler.Abstract {
         }
         String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
         boolean aboutThisNode = ABOUT_THIS_NODE.contains(route.path());
-        Token token = tokens.check(authorization, lane, aboutThisNode);
+        Bearer bearer = tokens.check(authorization, lane, aboutThisNode);
+        Token token = bearer.token();
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
             tokens.requireClaimed();
         }
-        ReadLog.noteStart(request, route, token);
+        ReadLog.noteStart(request, route, bearer.name());
         limits.admitRead(token);
         Connection connection = request.getConnectionMetaData().getConnection();
         try (Admission.Ticket ticket = lanes.of(lane).enter(token.name())) {
@@ -150,7 +151,7 @@ final class Router extends Handler.Abstract {
             if (lane == RequestClass.READ) {
                 TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());
             }
-            route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket, limits)));
+            route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(bearer, ticket, limits)));
         } finally {
             connections.noteAnswered(connection);
         }

@@ -4,12 +4,15 @@ import hushcount.env.Environment;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
+import hushcount.server.http.signon.Providers;
 import hushcount.server.identity.Token;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Waiting;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
+import hushcount.server.view.View;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -25,10 +28,12 @@ final class Tokens {
     private final Releases releases;
     private final NodeHealth health;
     private final ControllerClient controller;
+    private final Providers providers;
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
-    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health) {
+    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers) {
+        this.providers = providers;
         this.views = views;
         this.health = health;
         this.releases = releases;
@@ -36,20 +41,18 @@ final class Tokens {
     }
 
     /** @param aboutThisNode whether a node without a view answers the request only with its account of itself */
-    Token check(@Nullable String authorization, RequestClass lane, boolean aboutThisNode) {
+    Bearer check(@Nullable String authorization, RequestClass lane, boolean aboutThisNode) {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new Refusal(401, "This needs the header \"Authorization: Bearer TOKEN\".");
         }
         String secret = authorization.substring(SCHEME.length()).strip();
-        Token token = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
-                .or(() -> releases.view()
-                        .topology()
-                        .token(secret)
-                        .filter(this::works)
-                        .filter(_ -> aboutThisNode || views.knowsTokens()))
+        Bearer bearer = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
+                .map(known -> new Bearer(known, null))
+                .or(() -> find(releases.view(), secret).filter(_ -> aboutThisNode || views.knowsTokens()))
                 .or(() -> inNewestView(secret))
                 .orElseThrow(() ->
                         new Refusal(401, "The token is not one of this cluster's, or it was revoked or has expired."));
+        Token token = bearer.token();
         if (!lane.admits(token.role())) {
             throw new Refusal(
                     403,
@@ -58,7 +61,20 @@ final class Tokens {
                                     lane.role().name().toLowerCase(Locale.ROOT),
                                     token.role().name().toLowerCase(Locale.ROOT)));
         }
-        return token;
+        return bearer;
+    }
+
+    /** @param secret a token's own, or an ID token */
+    private Optional<Bearer> find(View view, String secret) {
+        List<Token> tokens = view.topology().tokens();
+        return view.topology()
+                .token(secret)
+                .filter(this::works)
+                .map(token -> new Bearer(token, null))
+                .or(() -> providers
+                        .holderOf(secret, tokens)
+                        .flatMap(person ->
+                                person.tokenAmong(tokens, this::works).map(token -> new Bearer(token, person))));
     }
 
     /** The first tokens of a cluster that may have been created again could be revoked ones. */
@@ -84,15 +100,12 @@ final class Tokens {
      * A token made through another node may not be in this node's view yet, and a revoked one may still be. Clients give
      * up on a 401, so only the newest view may cause one.
      */
-    private Optional<Token> inNewestView(String secret) {
+    private Optional<Bearer> inNewestView(String secret) {
         if (!secondLooks.tryAcquire()) {
             throw new Refusal(503, UNSURE);
         }
         try {
-            return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE)
-                    .topology()
-                    .token(secret)
-                    .filter(this::works);
+            return find(Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE), secret);
         } finally {
             secondLooks.release();
         }

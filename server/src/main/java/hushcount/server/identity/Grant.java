@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,22 @@ public record Grant(
 
     public Grant atRate(@Nullable Integer readsPerSecond) {
         return new Grant(where, seesAhead, readsPerSecond);
+    }
+
+    /** With the other's values too, if both are limited by the same one name and alike in seeing ahead. Any other union would show too much. */
+    public Grant widenedBy(Grant other) {
+        if (where.size() != 1
+                || !where.keySet().equals(other.where.keySet())
+                || !Objects.equals(seesAhead, other.seesAhead)) {
+            return this;
+        }
+        Map<String, List<String>> both = new TreeMap<>(where);
+        other.where.forEach((name, values) -> both.merge(
+                name,
+                values,
+                (own, more) ->
+                        Stream.concat(own.stream(), more.stream()).distinct().toList()));
+        return both.toString().length() > MOST_CHARACTERS ? this : new Grant(both, seesAhead, rate);
     }
 
     /** As the options that would create it. Empty for the usual one. */

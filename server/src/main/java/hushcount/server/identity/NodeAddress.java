@@ -23,4 +23,9 @@ public record NodeAddress(String id, String host, int port, String zone) {
     public int peerPort() {
         return port + 2;
     }
+
+    /** Judged by the name alone, which need not resolve on this machine. */
+    public static boolean isLoopback(String host) {
+        return host.matches("localhost|127(\\.\\d+){3}|::1|\\[::1]");
+    }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.identity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -15,13 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expires by the real time that most clocks show, also in a test cluster; null for never
  * @param grant the usual one if it is left out
+ * @param signOn if given, the token is for the members of that group, and no secret opens it
  */
 public record Token(
         String name,
         Role role,
         String sha256,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant expires,
-        Grant grant) {
+        Grant grant,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("sign_on") @Nullable
+        SignOn signOn) {
     private static final int LONGEST_NAME = 63;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -39,6 +44,9 @@ public record Token(
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
             throw new IllegalArgumentException("only an analyst's token can have a grant");
         }
+        if (signOn != null && role != Role.ANALYST && role != Role.OPERATOR) {
+            throw new IllegalArgumentException("only an analyst's or an operator's token can be for a group");
+        }
     }
 
     public static String newSecret() {
@@ -48,31 +56,35 @@ public record Token(
     }
 
     public static Token of(String name, Role role, String secret) {
-        return new Token(name, role, hash(secret), null, Grant.USUAL);
+        return new Token(name, role, hash(secret), null, Grant.USUAL, null);
     }
 
     public Token expiringAt(@Nullable Instant time) {
-        return new Token(name, role, sha256, time, grant);
+        return new Token(name, role, sha256, time, grant, signOn);
     }
 
     public Token granted(Grant own) {
-        return new Token(name, role, sha256, expires, own);
+        return new Token(name, role, sha256, expires, own, signOn);
+    }
+
+    public Token forGroup(@Nullable SignOn group) {
+        return new Token(name, role, sha256, expires, grant, group);
     }
 
     /** Under a name that ends in a part of its hash, for when its own is taken. A second call changes nothing more. */
     public Token setApart() {
         String mark = "." + sha256.substring(0, 8);
         String stem = name.substring(0, Math.min(name.length(), LONGEST_NAME - mark.length()));
-        return name.endsWith(mark) ? this : new Token(stem + mark, role, sha256, expires, grant);
+        return name.endsWith(mark) ? this : new Token(stem + mark, role, sha256, expires, grant, signOn);
     }
 
     public boolean worksAt(long nowMillis) {
         return expires == null || Instant.ofEpochMilli(nowMillis).isBefore(expires);
     }
 
-    /** A cluster always keeps one, or nobody could make the next token. */
+    /** A cluster always keeps one, or nobody could make the next token. A group's does not do, since its provider may go away. */
     public boolean operatesForEver() {
-        return role == Role.OPERATOR && expires == null;
+        return role == Role.OPERATOR && expires == null && signOn == null;
     }
 
     /** Whether no cluster can have both. */
@@ -82,7 +94,9 @@ public record Token(
 
     public static Optional<Token> find(List<Token> tokens, String secret) {
         String hash = hash(secret);
-        return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
+        return tokens.stream()
+                .filter(token -> token.signOn == null && token.sha256.equals(hash))
+                .findFirst();
     }
 
     public static String hash(String secret) {

@@ -4,14 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Role;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.StringJoiner;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class OpenApiTest extends WithStagedNode {
+    private StagedProvider provider;
+
+    @BeforeEach
+    void offerSignOn() throws Exception {
+        provider = new StagedProvider();
+        node.controller.tokens.add(provider.tokenFor("analysts", Role.ANALYST));
+node.controller.announce();
+    }
+
+    @AfterEach
+    void stopProvider() {
+        provider.close();
+    }
+
     private static JsonNode operation(Route route) {
         return OpenApi.DOCUMENT
                 .get("paths")

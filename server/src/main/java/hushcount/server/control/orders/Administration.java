@@ -416,7 +416,8 @@ public record Administration(
                 "create-token " + token.name() + " for role "
                         + token.role().name().toLowerCase(Locale.ROOT)
                         + (token.expires() == null ? "" : " until " + token.expires())
-                        + (token.grant().equals(Grant.USUAL) ? "" : " with " + token.grant()),
+                        + (token.grant().equals(Grant.USUAL) ? "" : " with " + token.grant())
+                        + (token.signOn() == null ? "" : " for " + token.signOn()),
                 answer);
     }
 
@@ -427,6 +428,9 @@ public record Administration(
         }
         if (!token.grant().equals(Grant.USUAL)) {
             members.put("grant", token.grant());
+        }
+        if (token.signOn() != null) {
+            members.put("sign_on", token.signOn());
         }
         return members;
     }

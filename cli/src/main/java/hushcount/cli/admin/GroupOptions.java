@@ -1,0 +1,29 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Failure;
+import hushcount.server.identity.SignOn;
+import hushcount.server.identity.Token;
+import picocli.CommandLine.Option;
+
+/** The group at a sign-on provider that a token is for. */
+final class GroupOptions {
+    @Option(names = "--group", required = true, paramLabel = "GROUP", description = "The group, as ID tokens name it.")
+    String group = "";
+
+    @Option(names = "--issuer", required = true, paramLabel = "URL", description = "The OpenID Connect provider, exactly as its ID tokens name it.")
+    String issuer = "";
+
+    @Option(names = "--client", required = true, paramLabel = "ID", description = "The cluster's public client at that provider.")
+    String client = "";
+
+    @Option(names = "--claim", paramLabel = "NAME", description = "The claim that lists a person's groups (default: groups).")
+    String claim = SignOn.USUAL_CLAIM;
+
+    Token receive(Token token) {
+        try {
+            return token.forGroup(new SignOn(issuer, client, claim, group));
+        } catch (IllegalArgumentException e) {
+            throw Failure.misuse(String.valueOf(e.getMessage()));
+        }
+    }
+}

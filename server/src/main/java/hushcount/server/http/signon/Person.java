@@ -1,0 +1,63 @@
+package hushcount.server.http.signon;
+
+import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.SignOn;
+import hushcount.server.identity.Token;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The holder of an ID token whose signature was checked. */
+public record Person(Registration registration, IDTokenClaimsSet claims) {
+    private static final Comparator<Token> WIDEST_FIRST = Comparator.comparing(
+                    (Token token) -> token.role() != Role.OPERATOR)
+            .thenComparingInt(token -> token.grant().where().size())
+            .thenComparing(token -> token.grant().seesAhead() == null)
+            .thenComparing(Token::name);
+
+    /** For logs. A person may choose a user name, so it is limited to plain signs, and the provider's own id follows it. */
+    public String name() {
+        String subject = plain(claims.getSubject().getValue());
+        String userName = claims.getStringClaim("preferred_username");
+        return userName == null ? subject : plain(userName) + "/" + subject;
+    }
+
+    private static String plain(String text) {
+        return text.substring(0, Math.min(text.length(), 64)).replaceAll("[^A-Za-z0-9_.@-]", "_");
+    }
+
+    public Instant expires() {
+        return claims.getExpirationTime().toInstant();
+    }
+
+    /**
+     * The widest token of the person's groups, with the scopes of the others added where one scope can express that. So somebody who works
+     * for two labels sees both. It expires with the ID token.
+     */
+    public Optional<Token> tokenAmong(List<Token> tokens, Predicate<Token> works) {
+        List<Token> own = tokens.stream()
+                .filter(token -> token.signOn() != null && isIn(token.signOn()))
+                .filter(works)
+                .sorted(WIDEST_FIRST)
+                .toList();
+        return own.stream()
+                .map(Token::grant)
+                .reduce(Grant::widenedBy)
+                .map(grant -> own.getFirst().granted(grant).expiringAt(expires()))
+                .filter(works);
+    }
+
+    private boolean isIn(SignOn signOn) {
+        Object groups = claims.getClaim(signOn.claim());
+        return registration.equals(Registration.of(signOn))
+                && (groups instanceof Collection<?> several
+                        ? several.contains(signOn.group())
+                        : Objects.equals(groups, signOn.group()));
+    }
+}

@@ -1,0 +1,154 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.nimbusds.jwt.PlainJWT;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.SignOn;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SignOnTest extends WithStagedNode {
+    private StagedProvider provider;
+
+    @BeforeEach
+    void addGroups() throws Exception {
+        provider = new StagedProvider();
+        node.controller.tokens.addAll(List.of(
+                provider.tokenFor("america", Role.ANALYST).granted(only("region", "US")),
+                provider.tokenFor("germany", Role.ANALYST).granted(only("region", "DE")),
+                provider.tokenFor("hits", Role.ANALYST).granted(only("track", "hit")),
+                provider.tokenFor("on-call", Role.OPERATOR)));
+node.controller.announce();
+    }
+
+    @AfterEach
+    void stopProvider() {
+        provider.close();
+    }
+
+    private static Grant only(String name, String value) {
+        return new Grant(Map.of(name, List.of(value)), null, null);
+    }
+
+    private int status(String token, String path) throws Exception {
+        return node.send(node.request(token, path)).status();
+    }
+
+    private int statusIn(String region, String token) throws Exception {
+        return status(token, "/v1/counts?track=hit&region=" + region);
+    }
+
+    @Test
+    void aMemberGetsTheRoleAndScopeOfTheGroupsToken() throws Exception {
+        String analyst = provider.sign(provider.memberOf("america", "canteen"));
+
+        assertThat(statusIn("US", analyst)).isEqualTo(200);
+        assertThat(statusIn("DE", analyst)).isEqualTo(404);
+        assertThat(status(analyst, "/v1/status")).isEqualTo(403);
+        assertThat(status(provider.sign(provider.memberOf("america", "on-call")), "/v1/status"))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void scopesByOneNameAddUpAndOthersShowNothingThatNoGroupMaySee() throws Exception {
+        String token = provider.sign(provider.memberOf("america", "germany", "hits"));
+
+        assertThat(statusIn("US", token)).isEqualTo(200);
+        assertThat(statusIn("DE", token)).isEqualTo(200);
+        assertThat(status(token, "/v1/counts?track=b-side&region=FR")).isEqualTo(404);
+    }
+
+    @Test
+    void onlyAnUnexpiredIdTokenOfThatProviderForThisClientIsTaken() throws Exception {
+        try (StagedProvider other = new StagedProvider()) {
+            for (String token : List.of(
+                    "america",
+                    provider.sign(provider.memberOf("canteen")),
+                    provider.sign(provider.memberOf("america").audience("payroll")),
+                    provider.sign(provider.memberOf("america")
+                            .claim("exp", Instant.now().getEpochSecond() - 60)),
+                    provider.sign(provider.memberOf("america").claim("exp", null)),
+                    new PlainJWT(provider.memberOf("america").build()).serialize(),
+                    other.sign(provider.memberOf("america")),
+                    other.sign(other.memberOf("america")))) {
+                assertThat(statusIn("US", token)).as(token).isEqualTo(401);
+            }
+            assertThat(other.requests).hasValue(0);
+        }
+    }
+
+    @Test
+    void aLabelsOwnProviderCannotPutPeopleIntoAnothersGroups() throws Exception {
+        try (StagedProvider labels = new StagedProvider()) {
+            node.controller.tokens.add(labels.tokenFor("france", Role.ANALYST).granted(only("region", "FR")));
+            String token = labels.sign(labels.memberOf("france", "america", "on-call"));
+
+            assertThat(statusIn("FR", token)).isEqualTo(200);
+            assertThat(statusIn("US", token)).isEqualTo(404);
+            assertThat(status(token, "/v1/status")).isEqualTo(403);
+        }
+    }
+
+    @Test
+    void revokingAGroupsTokenShutsOutThoseWhoHaveSignedIn() throws Exception {
+        String token = provider.sign(provider.memberOf("america"));
+        assertThat(statusIn("US", token)).isEqualTo(200);
+
+        node.controller.tokens.removeIf(one -> one.name().equals("america"));
+node.controller.announce();
+
+        assertThat(statusIn("US", token)).isEqualTo(401);
+    }
+
+    @Test
+    void aProviderThatGoesDownShutsNobodyOut() throws Exception {
+        assertThat(statusIn("US", provider.sign(provider.memberOf("america")))).isEqualTo(200);
+
+        provider.goDown();
+
+        assertThat(statusIn("DE", provider.sign(provider.memberOf("germany")))).isEqualTo(200);
+    }
+
+    @Test
+    void aNodeThatHasNeverReachedTheProviderAsksForAnotherTry() throws Exception {
+        provider.goDown();
+
+        assertThat(statusIn("US", provider.sign(provider.memberOf("america")))).isEqualTo(503);
+        assertThat(statusIn("US", "analyst")).isEqualTo(200);
+    }
+
+    @Test
+    void aCodeGivesATokenOnlyToTheBrowserThatAskedForIt() throws Exception {
+        String token = provider.sign(provider.memberOf("america").claim("nonce", "mine"));
+        provider.serve("/token", Map.of("access_token", "a", "token_type", "Bearer", "id_token", token));
+
+        assertThat(finish("nonce=mine").json().get("token").asString()).isEqualTo(token);
+        assertThat(finish("nonce=another").status()).isEqualTo(401);
+        assertThat(finish("").status()).isEqualTo(400);
+        assertThat(finish("nonce=mine&issuer=" + provider.issuer + "/other").status())
+                .isEqualTo(404);
+    }
+
+    private StagedNode.Answer finish(String more) throws Exception {
+        return node.send(node.request(null, "/v1/sign-on/finish")
+                .header(
+                        "Hushcount-Sign-On",
+                        "code=c&redirect_uri=" + node.url + "&code_verifier=" + "v".repeat(43) + "&" + more)
+                .POST(BodyPublishers.noBody()));
+    }
+
+    @Test
+    void aProviderBeyondLoopbackNeedsTls() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new SignOn("http://id.example", "c", "groups", "g"))
+                .withMessageContaining("https://");
+    }
+}
