@@ -17,7 +17,7 @@ export const MOST_COMPARED = 4;
  * @typedef {object} Subject
  * @property {string} name
  * @property {string} title
- * @property {string | undefined} released its first full date
+ * @property {string | undefined} released its date, if the catalogue has a full one
  * @property {string} from
  * @property {Row | undefined} total none if its days are still to come
  * @property {Row[]} periods
@@ -28,6 +28,20 @@ const daysAfter = (day, days) => formatDay(parseMinute(day) + days * DAY);
 
 /** @type {(from: string, to: string) => number} */
 const daysFrom = (from, to) => (parseMinute(to) - parseMinute(from)) / DAY + 1;
+
+/**
+ * The local date that most tracks have, so that an earlier single does not date an album.
+ * @param {Row[]} rows one for each value of `released`
+ * @param {string} timeZone
+ */
+function dayOfRelease(rows, timeZone) {
+  const [released] = rows
+    .map((row) => ({ text: String(row.released), tracks: Number(row.keys ?? 1) }))
+    .filter(({ text }) => /^\d{4}-\d\d-\d\d(T[\d:]+Z)?$/.test(text))
+    .sort((one, other) => other.tracks - one.tracks || one.text.localeCompare(other.text))
+    .map(({ text }) => text);
+  return released?.includes("T") ? new Date(released).toLocaleDateString("sv", { timeZone }) : released;
+}
 
 /**
  * The field or column whose page the address asks for, if any.
@@ -78,8 +92,7 @@ export async function loadProfile(scene, kind) {
       const byDate = !isTrack && { group_by: columns.filter((column) => column === "released") };
       // The node knows the zones, and refuses one that does not exist.
       const rows = await readRows(urlOf("counts"), { minute: latest, zone, keys: keysOf(name), ...byDate });
-      const dates = rows.map((row) => String(row.released)).filter((date) => /^\d{4}-\d\d-\d\d$/.test(date));
-      const released = isTrack || kind === "album" ? dates.sort()[0] : undefined;
+      const released = isTrack || kind === "album" ? dayOfRelease(rows, zone) : undefined;
       return { name, title: String((isTrack && rows[0]?.title) || name), released };
     }),
   );

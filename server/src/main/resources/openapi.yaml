@@ -197,6 +197,7 @@ paths:
       summary: Many keys' or groups' rows through time, with the options of GET (role analyst)
       parameters:
         - $ref: "#/components/parameters/format"
+        - {name: error_parts, in: query, description: "With per and group_by: adds the part_ columns, from which intervals of sums follow.", schema: {type: boolean}}
       requestBody:
         required: true
         content:

@@ -1,7 +1,5 @@
 package hushcount.cli;
 
-import hushcount.cli.read.LoginCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -18,8 +16,10 @@ import hushcount.cli.local.UpCommand;
 import hushcount.cli.plan.PlanCommand;
 import hushcount.cli.read.ExportCommand;
 import hushcount.cli.read.GetCommand;
+import hushcount.cli.read.LoginCommand;
 import hushcount.cli.read.TopCommand;
 import hushcount.cli.replay.ReplayCommand;
+import hushcount.cli.report.ReportCommand;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
 import hushcount.cli.setup.NodeCommand;
@@ -65,6 +65,7 @@ public final class Main {
             GetCommand.class,
             TopCommand.class,
             ExportCommand.class,
+            ReportCommand.class,
             StatusCommand.class,
             AdminCommand.class);
 

@@ -10,13 +10,24 @@ final class GroupOptions {
     @Option(names = "--group", required = true, paramLabel = "GROUP", description = "The group, as ID tokens name it.")
     String group = "";
 
-    @Option(names = "--issuer", required = true, paramLabel = "URL", description = "The OpenID Connect provider, exactly as its ID tokens name it.")
+    @Option(
+            names = "--issuer",
+            required = true,
+            paramLabel = "URL",
+            description = "The OpenID Connect provider, exactly as its ID tokens name it.")
     String issuer = "";
 
-    @Option(names = "--client", required = true, paramLabel = "ID", description = "The cluster's public client at that provider.")
+    @Option(
+            names = "--client",
+            required = true,
+            paramLabel = "ID",
+            description = "The cluster's public client at that provider.")
     String client = "";
 
-    @Option(names = "--claim", paramLabel = "NAME", description = "The claim that lists a person's groups (default: groups).")
+    @Option(
+            names = "--claim",
+            paramLabel = "NAME",
+            description = "The claim that lists a person's groups (default: groups).")
     String claim = SignOn.USUAL_CLAIM;
 
     Token receive(Token token) {

@@ -1,14 +1,12 @@
 package hushcount.cli.admin;
 
-import picocli.CommandLine.ArgGroup;
-import hushcount.server.identity.SignOn;
-
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
+import hushcount.server.identity.SignOn;
 import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -77,7 +76,11 @@ final class TokenCommand {
                             description = "An analyst's reads a second on each node (default: 1000/s).")
                     @Nullable
                     Integer rate,
-            @ArgGroup(exclusive = false, heading = "%nFor the members of a group who use single sign-on, with no secret:%n") @Nullable GroupOptions group)
+            @ArgGroup(
+                            exclusive = false,
+                            heading = "%nFor the members of a group who use single sign-on, with no secret:%n")
+                    @Nullable
+                    GroupOptions group)
             throws IOException {
         Grant grant = grantOf(where == null ? List.of() : where, seeAhead, rate);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
@@ -115,7 +118,7 @@ final class TokenCommand {
                     token.required("role").asString().toLowerCase(Locale.ROOT),
                     token.path("expires").asString("never"),
                     token.has("grant") ? Json.MAPPER.treeToValue(token.get("grant"), Grant.class) : "",
-token.has("sign_on") ? Json.MAPPER.treeToValue(token.get("sign_on"), SignOn.class) : "");
+                    token.has("sign_on") ? Json.MAPPER.treeToValue(token.get("sign_on"), SignOn.class) : "");
         }
         System.out.println(table);
     }

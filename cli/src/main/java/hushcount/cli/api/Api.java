@@ -146,7 +146,15 @@ public final class Api {
 
     /** Streams the body of a successful {@link #read}. A broken transfer is a {@link Failure}. */
     public void copy(String path, OutputStream out) throws IOException {
-        HttpResponse<InputStream> response = openBody(path);
+        copy(openBody(path, request()), out);
+    }
+
+    /** The same for a {@link #query}. */
+    public void copy(String path, Object json, OutputStream out) throws IOException {
+        copy(openBody(path, posting(JSON, Json.write(json))), out);
+    }
+
+    private static void copy(HttpResponse<InputStream> response, OutputStream out) throws IOException {
         try (InputStream _ = response.body()) {
             byte[] buffer = new byte[COPY_BYTES];
             for (int length = fill(buffer, response); length > 0; length = fill(buffer, response)) {
@@ -155,9 +163,9 @@ public final class Api {
         }
     }
 
-    /** The same, line by line. */
+    /** Streams a successful {@link #read} line by line. */
     public void lines(String path, Consumer<String> reader) {
-        HttpResponse<InputStream> response = openBody(path);
+        HttpResponse<InputStream> response = openBody(path, request());
         try (BufferedReader body = new BufferedReader(new InputStreamReader(bodyOf(response), UTF_8))) {
             for (String line = body.readLine(); line != null; line = body.readLine()) {
                 reader.accept(line);
@@ -167,8 +175,8 @@ public final class Api {
         }
     }
 
-    private HttpResponse<InputStream> openBody(String path) {
-        HttpResponse<InputStream> response = patiently(path, request(), READ_PATIENCE);
+    private HttpResponse<InputStream> openBody(String path, HttpRequest.Builder request) {
+        HttpResponse<InputStream> response = patiently(path, request, READ_PATIENCE);
         if (response.statusCode() != 200) {
             throw whole(response).refusal();
         }

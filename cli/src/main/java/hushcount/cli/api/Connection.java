@@ -1,8 +1,7 @@
 package hushcount.cli.api;
 
-import hushcount.server.identity.NodeAddress;
-
 import hushcount.client.HushcountClient;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.URI;

@@ -26,11 +26,8 @@ public final class Times {
     }
 
     /** A time, or the first minute of a UTC date. */
-    public static final class From implements ITypeConverter<Instant> {
-        @Override
-        public Instant convert(String text) {
-            return isDate(text) ? day(text).atStartOfDay(ZoneOffset.UTC).toInstant() : instant(text);
-        }
+    public static Instant from(String text) {
+        return isDate(text) ? day(text).atStartOfDay(ZoneOffset.UTC).toInstant() : instant(text);
     }
 
     /** A time or a date that is only checked, for a node that needs its offset, or the date as a date. */
@@ -39,14 +36,6 @@ public final class Times {
         public String convert(String text) {
             through(text, ZoneOffset.UTC);
             return text;
-        }
-    }
-
-    /** A time, or the last minute of a UTC date. */
-    public static final class Through implements ITypeConverter<Instant> {
-        @Override
-        public Instant convert(String text) {
-            return through(text, ZoneOffset.UTC);
         }
     }
 

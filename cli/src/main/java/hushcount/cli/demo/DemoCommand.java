@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
@@ -90,9 +92,9 @@ public final class DemoCommand implements Callable<Integer> {
         cluster.reportExits(System.out::println);
         CatalogueUpload.send(
                 cluster.api(Role.OPERATOR),
-                Files.writeString(cluster.directory().resolve("catalogue.csv"), Titles.catalogue()),
+                Files.writeString(cluster.directory().resolve("catalogue.csv"), Titles.catalogue(start)),
                 Map.of());
-        introduce(cluster);
+        introduce(cluster, LocalDate.ofInstant(start, ZoneOffset.UTC));
 
         HushcountClient client = cluster.client().connect();
         Listeners listeners = new Listeners(client, start);
@@ -114,7 +116,7 @@ public final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void introduce(LocalCluster cluster) {
+    private static void introduce(LocalCluster cluster, LocalDate firstDay) {
         System.out.printf(
                 Locale.ROOT,
                 """
@@ -127,6 +129,8 @@ public final class DemoCommand implements Callable<Integer> {
                 In another terminal, try:
                   bin/hushcount top --dir %4$s
                   bin/hushcount top --key track --group-by artist --dir %4$s
+                  bin/hushcount get 'album=%6$s' --with '%7$s' --first 4h --per 1h --dir %4$s
+                  bin/hushcount report 'label=Paper Records' --from %8$tF --dir %4$s
                   bin/hushcount status --dir %4$s
                   kill -9 %5$d    # a node dies, and the counts go on
 
@@ -137,7 +141,10 @@ public final class DemoCommand implements Callable<Integer> {
                 cluster.token(Role.ANALYST),
                 Listeners.SHAPE.listeners(),
                 cluster.directory(),
-                cluster.nodes().getLast().pid());
+                cluster.nodes().getLast().pid(),
+                Titles.albumOf(firstDay.plusDays(1)),
+                Titles.albumOf(firstDay),
+                firstDay);
     }
 
     private void showNewest(Api analyst, long sent) {

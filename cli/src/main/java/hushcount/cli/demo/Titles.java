@@ -3,6 +3,8 @@ package hushcount.cli.demo;
 import hushcount.generator.Event;
 import hushcount.generator.Model;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -56,23 +58,37 @@ final class Titles {
         return title(dice.nextDouble() < lost ? dice.nextInt(CHART_PLACES) : track);
     }
 
-    /** CSV that gives every title an artist, an album and a label. One track in 20 is a duet. */
-    static String catalogue() {
-        StringBuilder text = new StringBuilder("track,artist,album,label\n");
+    /** CSV that gives every title an artist, an album and a label, and each new album its time. One track in 20 is a duet. */
+    static String catalogue(Instant firstMidnight) {
+        StringBuilder text = new StringBuilder("track,artist,album,label,released\n");
         for (int track = 0; track < TITLES; track++) {
             // The charts' neighbours get different albums, and each day's new album is one.
             int album = track < TRACKS + HITS ? track % ARTISTS : ARTISTS + (track - TRACKS - HITS) / ALBUM_TRACKS;
+            long daysAhead = Math.floorMod(album - ARTISTS - firstMidnight.toEpochMilli() / DAY_MILLIS, ALBUMS);
+            String released = album < ARTISTS
+                    ? ""
+                    : firstMidnight.plus(ALBUM_OUT.plusDays(daysAhead)).toString();
             for (int artist : track % 20 == 7 ? List.of(album, album + 1) : List.of(album)) {
                 text.append(String.join(
                                 ",",
                                 title(track),
                                 "The " + title(TITLES - 1 - 3 * (artist % ARTISTS)),
-                                title(5 * album + 1),
-                                FIRST.get(album % LABELS) + " Records"))
+                                albumTitle(album),
+                                FIRST.get(album % LABELS) + " Records",
+                                released))
                         .append('\n');
             }
         }
         return text.toString();
+    }
+
+    /** The album that comes out on this day. */
+    static String albumOf(LocalDate day) {
+        return albumTitle(ARTISTS + (int) (day.toEpochDay() % ALBUMS));
+    }
+
+    private static String albumTitle(int album) {
+        return title(5 * album + 1);
     }
 
     /** A rush that peaks after two hours, over a steady share. */

@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hushcount.cli.api.Html;
 import hushcount.cli.plan.Plot.Axis;
 import hushcount.cli.plan.Plot.Line;
 import hushcount.cli.plan.Plot.Point;
@@ -28,12 +29,12 @@ record Page(Report report, String settings) {
 
     String html() throws IOException {
         try (InputStream template = Objects.requireNonNull(Page.class.getResourceAsStream("page.html"))) {
-            String body = "<p class=\"subject\">" + escape(report.subject()) + "</p>\n"
+            String body = "<p class=\"subject\">" + Html.escape(report.subject()) + "</p>\n"
                     + (report.fromRealEvents() ? "<p class=\"warning\">" + Report.NOT_PRIVATE + "</p>\n" : "")
-                    + "<p class=\"findings\">" + escape(String.join(" ", report.findings())) + "</p>\n"
+                    + "<p class=\"findings\">" + Html.escape(String.join(" ", report.findings())) + "</p>\n"
                     + "<div class=\"plots\">" + plots().map(Plot::html).collect(Collectors.joining()) + "</div>\n"
                     + "<h2>Figures</h2>" + table()
-                    + "<h2>The recommended settings</h2><pre>" + escape(settings) + "</pre>";
+                    + "<h2>The recommended settings</h2><pre>" + Html.escape(settings) + "</pre>";
             return new String(template.readAllBytes(), UTF_8).replace("<!-- report -->", body);
         }
     }
@@ -48,7 +49,7 @@ record Page(Report report, String settings) {
                     .append(section.heading() + "</th></tr>\n");
             for (List<String> row : section.rows()) {
                 html.append(row.stream()
-                        .map(Page::escape)
+                        .map(Html::escape)
                         .collect(Collectors.joining("</td><td>", "<tr><td>", "</td></tr>\n")));
             }
         }
@@ -159,9 +160,5 @@ record Page(Report report, String settings) {
 
     private static String percent(double share) {
         return Report.percent(share).replace(".0%", "%");
-    }
-
-    private static String escape(String text) {
-        return text.replace("&", "&amp;").replace("<", "&lt;");
     }
 }

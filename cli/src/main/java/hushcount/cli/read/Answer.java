@@ -1,6 +1,14 @@
 package hushcount.cli.read;
 
+import hushcount.cli.api.Api;
+import hushcount.formats.output.Column;
+import hushcount.server.read.release.Counted;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -9,11 +17,12 @@ import tools.jackson.databind.JsonNode;
  *
  * @param figure the estimate of all events or, where there is none, the count after caps; of the change, if the row has one
  */
-record Answer(JsonNode figure, String interval, Quality quality) {
+public record Answer(
+        JsonNode figure, @Nullable Long low, @Nullable Long high, Quality quality) {
     private static final double GOOD_WITHIN = 0.1;
     private static final double FAIR_WITHIN = 0.3;
 
-    enum Quality {
+    public enum Quality {
         GOOD("the interval lies within 10% of the figure."),
         FAIR("the interval lies within 30% of the figure."),
         ROUGH("the interval reaches further than 30% from the figure."),
@@ -33,24 +42,24 @@ record Answer(JsonNode figure, String interval, Quality quality) {
             this.meaning = meaning;
         }
 
-        String word() {
+        public String word() {
             return name().toLowerCase(Locale.ROOT).replace('_', ' ');
         }
 
-        String explained() {
+        public String explained() {
             return word() + ": " + meaning;
         }
     }
 
-    /** @param listeners whether the count is of listeners. Its estimate is of events, which is another question. */
-    static Answer of(JsonNode row, boolean listeners) {
+    /** A count of listeners is given as it is. Its estimate is of events, which is another question. */
+    public static Answer of(JsonNode row, boolean listeners) {
         if (row.has("movement")) {
             return ofMover(row);
         }
         String prefix = row.has("change") ? "change_" : "";
         JsonNode count = row.path(prefix.isEmpty() ? "count" : "change");
         if (!count.isNumber()) {
-            return new Answer(count, "", Quality.UNKNOWN);
+            return new Answer(count, null, null, Quality.UNKNOWN);
         }
         // An hourly or daily rollup has nulls here, since nothing measures what its caps refuse.
         boolean unmeasured = row.path("saturated").isNull();
@@ -74,10 +83,7 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         } else {
             quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
         }
-        return new Answer(
-                figure,
-                saturated ? String.format(Locale.ROOT, "%,d or more", Math.max(0, low)) : range(low, high),
-                quality);
+        return new Answer(figure, saturated ? Math.max(0, low) : low, saturated ? null : high, quality);
     }
 
     private static Answer ofMover(JsonNode row) {
@@ -93,9 +99,8 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         JsonNode low = row.path("movement_low");
         return new Answer(
                 movement,
-                low.isNumber()
-                        ? range(low.asLong(), row.required("movement_high").asLong())
-                        : "",
+                low.isNumber() ? low.asLong() : null,
+                low.isNumber() ? row.required("movement_high").asLong() : null,
                 quality);
     }
 
@@ -103,7 +108,34 @@ record Answer(JsonNode figure, String interval, Quality quality) {
         return row.path(flag).asBoolean(false);
     }
 
-    private static String range(long low, long high) {
-        return String.format(Locale.ROOT, "%,d to %,d", low, high);
+    public static boolean areOfListeners(Api.Response response) {
+        return response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
+    }
+
+    public String spelt() {
+        return figure.isNumber() ? String.format(Locale.ROOT, "%,d", figure.asLong()) : "";
+    }
+
+    public String interval() {
+        return low == null
+                ? ""
+                : high == null
+                        ? String.format(Locale.ROOT, "%,d or more", low)
+                        : String.format(Locale.ROOT, "%,d to %,d", low, high);
+    }
+
+    /** Of a file whose rows end with an answer. */
+    public static List<Column> columnsAfter(List<Column> leading) {
+        List<Column> columns = new ArrayList<>(leading);
+        Stream.of("figure", "low", "high").forEach(name -> columns.add(new Column(name, Column.Type.INTEGER)));
+        columns.add(new Column("quality", Column.Type.TEXT));
+        return columns;
+    }
+
+    public @Nullable Object[] cellsAfter(@Nullable Object... leading) {
+        return Stream.concat(
+                        Arrays.stream(leading),
+                        Stream.of(figure.isNumber() ? figure.asLong() : null, low, high, quality.word()))
+                .toArray();
     }
 }

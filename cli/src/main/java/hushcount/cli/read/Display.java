@@ -1,7 +1,6 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
-import hushcount.server.read.release.Counted;
 import java.util.List;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -38,7 +37,7 @@ final class Display {
         }
         JsonNode answer = response.require();
         boolean many = answer.path("rows").isArray();
-        boolean listeners = response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
+        boolean listeners = Answer.areOfListeners(response);
         TerminalRows rows =
                 new TerminalRows(many ? answer.get("rows").valueStream().toList() : List.of(answer), listeners);
         if (many && answer.has("minute")) {

@@ -1,14 +1,10 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Failure;
-import hushcount.cli.api.OutputName;
+import hushcount.cli.api.WholeFile;
 import hushcount.formats.output.RowFormat;
-import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -17,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -58,29 +53,7 @@ public final class Download {
     /** Returns the file, which is named after the minute. */
     public Path saveIn(Path folder, Instant minute) throws IOException {
         Path file = folder.resolve(FILE_NAME.format(minute) + "." + format.extension());
-        save(minute.toString(), file);
+        WholeFile.write(file, out -> copy(minute.toString(), out));
         return file;
-    }
-
-    /** The file appears only once it is complete. */
-    void save(@Nullable String minute, Path file) throws IOException {
-        // Renaming onto a device or a link would replace it.
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-            throw new Failure(file + " is not a plain file. Name one, or leave out --out to write to standard output.");
-        }
-        Path draft = file.resolveSibling(
-                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".part");
-        Files.createDirectories(draft.toAbsolutePath().resolveSibling("."));
-        try {
-            boolean compress = new OutputName(file).isCompressed();
-            try (OutputStream stored = Files.newOutputStream(draft);
-                    OutputStream body = compress ? new GZIPOutputStream(stored, 1 << 16) : stored) {
-                copy(minute, body);
-            }
-            Directories.sync(draft);
-            Directories.move(draft, file);
-        } finally {
-            Files.deleteIfExists(draft);
-        }
     }
 }

@@ -7,6 +7,7 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
 import hushcount.cli.api.StandardOutput;
 import hushcount.cli.api.Times;
+import hushcount.cli.api.WholeFile;
 import hushcount.cli.kafka.Kafka;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.identity.Role;
@@ -15,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -37,6 +40,7 @@ import picocli.CommandLine.Option;
             "  hushcount export region=US --out latest.csv",
             "  hushcount export --from 2026-03-06T00:00:00Z --follow --format parquet --out releases",
             "  hushcount export --key track --from 2026-03-01 --every 1d --since 1d --format csv --out days",
+            "  hushcount export label=Harbour --per 1d --from 2026-03-02 --to 2026-03-08 --out week.parquet",
             "  hushcount export --kafka kafka1:9092 --topic releases --follow"
         },
         sortOptions = false)
@@ -48,18 +52,18 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "TIME",
-            converter = Times.From.class,
+            converter = Times.AsTyped.class,
             description = "Write every release from this time or date, each to a file in the folder --out.")
     @Nullable
-    Instant from;
+    String fromText;
 
     @Option(
             names = "--to",
             paramLabel = "TIME",
-            converter = Times.Through.class,
+            converter = Times.AsTyped.class,
             description = "The last release of the range, or its last date (default: the latest).")
     @Nullable
-    Instant to;
+    String toText;
 
     @Option(
             names = "--every",
@@ -98,15 +102,34 @@ public final class ExportCommand implements Callable<Integer> {
     @Nullable
     PublishOptions kafka;
 
+    @ArgGroup(exclusive = false, heading = "%nFor every track of a label, artist or album, listed or not:%n")
+    @Nullable
+    PeriodExport periods;
+
     @Mixin
     KeyChoice keys = new KeyChoice();
 
     @Mixin
     Connection connection = new Connection();
 
+    private @Nullable Instant from;
+    private @Nullable Instant to;
+
     @Override
     public Integer call() throws IOException {
         Api api = connection.api(Role.ANALYST);
+        if (periods != null) {
+            if (fromText == null
+                    || follow
+                    || Stream.of(minute, every, since, kafka).anyMatch(Objects::nonNull)) {
+                throw Failure.misuse(
+                        "--per needs --from, and takes no --minute, --every, --since, --follow or --kafka");
+            }
+            write(periods.rows(api, keys, fromText, toText, format()));
+            return 0;
+        }
+        from = fromText == null ? null : Times.from(fromText);
+        to = toText == null ? null : Times.through(toText, ZoneOffset.UTC);
         Download download = new Download(api, keys.question().with("since", since), format());
         if (kafka != null) {
             publish(api, kafka);
@@ -114,12 +137,18 @@ public final class ExportCommand implements Callable<Integer> {
             exportRange(api, download);
         } else if (to != null || every != null) {
             throw Failure.misuse((to != null ? "--to" : "--every") + " needs --from");
-        } else if (out == null) {
-            download.copy(minute, StandardOutput.STREAM);
         } else {
-            download.save(minute, out);
+            write(body -> download.copy(minute, body));
         }
         return 0;
+    }
+
+    private void write(WholeFile.Content rows) throws IOException {
+        if (out == null) {
+            rows.writeTo(StandardOutput.STREAM);
+        } else {
+            WholeFile.write(out, rows);
+        }
     }
 
     private void exportRange(Api api, Download download) throws IOException {

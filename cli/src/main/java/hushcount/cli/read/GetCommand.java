@@ -38,6 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
             "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h",
             "  hushcount get track=trk:77 region=US --from 2026-03-02 --per 1d --zone America/New_York",
             "  hushcount get 'artist=The Lanterns' region=US --group-by album",
+            "  hushcount get 'album=Low Tide' --with 'High Noon' --first 48h --per 1h",
             "  hushcount get --catalogue tracks.csv --key track --group-by album",
             "  hushcount get --catalogue tracks.csv --key track --since 7d --against 7d"
         },
@@ -125,6 +126,10 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     KeyFile file;
 
+    @ArgGroup(exclusive = false, heading = "%nTo compare periods of --per:%n")
+    @Nullable
+    Comparison comparison;
+
     @Mixin
     Display display = new Display();
 
@@ -148,6 +153,13 @@ public final class GetCommand implements Callable<Integer> {
             throw Failure.misuse("--against needs --since, such as --since 7d --against 7d");
         }
         Api api = connection.api(Role.ANALYST);
+        if (comparison != null) {
+            if (file != null || !groupBy.isEmpty()) {
+                throw Failure.misuse("--with and --first take no --catalogue or --group-by");
+            }
+            comparison.print(api, Question.about(key).parameters(), options(), display.format);
+            return 0;
+        }
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
         if (file != null || against != null || sumOnly || !groupBy.isEmpty()) {
             display.print(api, path, body(api, series));

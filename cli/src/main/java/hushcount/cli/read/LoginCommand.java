@@ -19,7 +19,8 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "login",
         header = "Get a token by single sign-on.",
-        description = "Shows an address to open in any browser, waits until you have signed in there, and prints the token. The provider decides how long it works.",
+        description =
+                "Shows an address to open in any browser, waits until you have signed in there, and prints the token. The provider decides how long it works.",
         footer = {"", "Example:", "  export HUSHCOUNT_TOKEN=$(hushcount login)"},
         sortOptions = false)
 public final class LoginCommand implements Callable<Integer> {
@@ -30,7 +31,10 @@ public final class LoginCommand implements Callable<Integer> {
     @Nullable
     String issuer;
 
-    @Option(names = "--client", paramLabel = "ID", description = "The client, if the cluster has several at that provider.")
+    @Option(
+            names = "--client",
+            paramLabel = "ID",
+            description = "The client, if the cluster has several at that provider.")
     @Nullable
     String client;
 
@@ -48,16 +52,21 @@ public final class LoginCommand implements Callable<Integer> {
             parameters.put("client", client);
         }
         JsonNode request = api.signOn("start-device", parameters);
-        String address = request.path("verification_uri_complete").asString(request.required("verification_uri").asString());
-        System.err.println(Table.printable("Open " + address + " and confirm the code " + request.required("user_code").asString()));
+        String address = request.path("verification_uri_complete")
+                .asString(request.required("verification_uri").asString());
+        System.err.println(Table.printable("Open " + address + " and confirm the code "
+                + request.required("user_code").asString()));
         parameters.put("device_code", request.required("device_code").asString());
         JsonNode answer;
         // The provider ends this with a refusal once the code has expired.
         do {
-            Deadline.sleep(Duration.ofSeconds(Math.max(1, request.path("interval").asInt(POLL_SECONDS))));
+            Deadline.sleep(
+                    Duration.ofSeconds(Math.max(1, request.path("interval").asInt(POLL_SECONDS))));
             answer = api.signOn("finish-device", parameters);
         } while (answer.has("pending"));
-        System.err.println("Signed in. The token works for " + Durations.format(Duration.ofSeconds(answer.required("expires_in").asLong())) + ".");
+        System.err.println("Signed in. The token works for "
+                + Durations.format(
+                        Duration.ofSeconds(answer.required("expires_in").asLong())) + ".");
         System.out.println(answer.required("token").asString());
         return 0;
     }

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The query of a read: key fields and options. */
-record Question(Map<String, String> parameters) {
-    static Question about(List<String> fieldsAndValues) {
+public record Question(Map<String, String> parameters) {
+    public static Question about(List<String> fieldsAndValues) {
         Map<String, String> fields = new LinkedHashMap<>();
         for (String pair : fieldsAndValues) {
             String[] parts = pair.split("=", 2);

@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param listeners whether the counts are of listeners, not of events
  */
-record TerminalRows(List<JsonNode> rows, boolean listeners) {
+public record TerminalRows(List<JsonNode> rows, boolean listeners) {
     private static final List<String> COVERAGE = List.of("change_since", "missing_minutes");
     /** Answers end with the catalogue's columns, and a reader looks for them first. */
     private static final List<String> NAMES = List.of("title", "artist");
@@ -46,7 +46,7 @@ record TerminalRows(List<JsonNode> rows, boolean listeners) {
     }
 
     /** What one unit of a figure is. */
-    String unit() {
+    public String unit() {
         if (listeners) {
             return "A count is of listeners, each once a day for a key. A sum over keys or days counts them again.";
         }

@@ -1,6 +1,5 @@
 package hushcount.cli.setup;
 
-
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.server.identity.NodeAddress;

@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs the launcher as a user would: from some other folder, in the plain C locale. */
 public record Cli(Path launcher, Path workDir, Map<String, String> environment) {
-    static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
+    public static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
     public static final Duration PATIENCE = Duration.ofMinutes(2);
 
     /** A replayed day is 1,440 releases, each of which waits for the disk. */

@@ -174,13 +174,19 @@ final class ReadEndpoints {
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
-        RowFormat format = formatAlone(exchange);
+        Query query = new Query(exchange, Set.of());
+        RowFormat format = query.format(RowFormat.JSON);
+        boolean errorParts = query.flag("error_parts");
+        query.requireNoMore();
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per", "zone"));
+        if (errorParts && (body.groupBy() == null || !body.options().containsKey("per"))) {
+            throw new Refusal(400, "error_parts needs per and group_by.");
+        }
         Timeline timeline = timeline(exchange, new Query(body.options()), body.namesOfFirstKey());
         send(
                 exchange,
                 PeriodStarts.addTo(
-                        lookUps(exchange, body, timeline.lastMinute()).series(timeline, body), timeline),
+                        lookUps(exchange, body, timeline.lastMinute()).series(timeline, body, errorParts), timeline),
                 format);
     }
 

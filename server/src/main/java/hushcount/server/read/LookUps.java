@@ -82,12 +82,12 @@ public final class LookUps {
 
     public Table series(Timeline timeline, Map<String, String> key) {
         return asksForSum(timeline.stops(), key)
-                ? series(timeline, KeyListBody.ofSum(key))
+                ? series(timeline, KeyListBody.ofSum(key), false)
                 : rowsOfKey(timeline.stops(), key);
     }
 
     /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
-    public Table series(Timeline timeline, KeyListBody body) {
+    public Table series(Timeline timeline, KeyListBody body, boolean errorParts) {
         timeline.requireRoomFor(body.size());
         List<String> groupBy = body.groupBy();
         if (groupBy == null) {
@@ -105,6 +105,7 @@ public final class LookUps {
         FigureColumns figures = layouts.stream()
                 .map(RowLayout::figures)
                 .reduce(FigureColumns::with)
+                .map(columns -> errorParts ? columns.withErrorParts() : columns)
                 .orElseThrow();
         return withDetails(new Table(
                 Map.of(),

@@ -21,7 +21,7 @@ class OpenApiTest extends WithStagedNode {
     void offerSignOn() throws Exception {
         provider = new StagedProvider();
         node.controller.tokens.add(provider.tokenFor("analysts", Role.ANALYST));
-node.controller.announce();
+        node.controller.announce();
     }
 
     @AfterEach

@@ -66,7 +66,7 @@ class RateLimitTest extends WithStagedNode {
         lookUps.one(release, hour, Map.of("track", "a"));
         lookUps.series(timeline, Map.of("track", "a"));
         lookUps.many(release, null, two);
-        lookUps.series(timeline, two);
+        lookUps.series(timeline, two, false);
         lookUps.movers(hour.shiftedBack(60), hour, two);
 
         assertThat(counted).containsExactly(1, 1, 2, 2, 2);

@@ -26,7 +26,7 @@ class SignOnTest extends WithStagedNode {
                 provider.tokenFor("germany", Role.ANALYST).granted(only("region", "DE")),
                 provider.tokenFor("hits", Role.ANALYST).granted(only("track", "hit")),
                 provider.tokenFor("on-call", Role.OPERATOR)));
-node.controller.announce();
+        node.controller.announce();
     }
 
     @AfterEach
@@ -103,7 +103,7 @@ node.controller.announce();
         assertThat(statusIn("US", token)).isEqualTo(200);
 
         node.controller.tokens.removeIf(one -> one.name().equals("america"));
-node.controller.announce();
+        node.controller.announce();
 
         assertThat(statusIn("US", token)).isEqualTo(401);
     }

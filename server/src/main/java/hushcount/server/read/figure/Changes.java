@@ -46,6 +46,11 @@ public final class Changes {
     }
 
     public @Nullable Figure figure() {
-        return unknown ? null : sum.total(sum.figures() * stop.values());
+        return unknown ? null : sum.total(roundings());
+    }
+
+    /** How many published counts went into it. */
+    public long roundings() {
+        return sum.figures() * stop.values();
     }
 }

@@ -29,6 +29,7 @@ public final class FigureColumns {
     private final boolean estimates;
     private final boolean changes;
     private final boolean delays;
+    private boolean errorParts;
     private final List<Column> columns = new ArrayList<>(COUNT);
 
     /** @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with. */
@@ -48,6 +49,18 @@ public final class FigureColumns {
     /** The columns that either has. */
     public FigureColumns with(FigureColumns other) {
         return new FigureColumns(estimates || other.estimates, changes || other.changes, delays || other.delays);
+    }
+
+    /** For sums with a change, which then end with its {@link ErrorParts}. */
+    public FigureColumns withErrorParts() {
+        FigureColumns longer = with(this);
+        longer.errorParts = true;
+        longer.columns.addAll(ErrorParts.COLUMNS);
+        return longer;
+    }
+
+    boolean hasErrorParts() {
+        return errorParts;
     }
 
     private static List<Column> countColumns(String name, String prefix) {

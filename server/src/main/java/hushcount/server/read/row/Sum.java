@@ -2,6 +2,7 @@ package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
 import hushcount.server.read.figure.Changes;
+import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.FigureSum;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.Stop;
@@ -65,13 +66,17 @@ public final class Sum {
         Object[] cells =
                 labels.toArray(new Object[labels.size() + figures.columns().size() + 1]);
         boolean isHidden = overlaps || (hasKeys && totals.figures() == 0);
+        Figure change = isHidden ? null : changes.figure();
         figures.put(
                 cells,
                 labels.size(),
                 isHidden ? null : totals.total(totals.figures()),
-                isHidden ? null : changes.figure(),
+                change,
                 changes.delayed(),
                 stop.coverage());
+        if (figures.hasErrorParts() && change != null) {
+            ErrorParts.put(cells, cells.length - 1 - ErrorParts.COLUMNS.size(), change, changes.roundings());
+        }
         cells[cells.length - 1] = totals.figures();
         return cells;
     }

@@ -1,0 +1,150 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Times;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.api.StandardOutput;
+import hushcount.cli.api.Table;
+import hushcount.formats.output.Column;
+import hushcount.formats.output.RowFormat;
+import hushcount.formats.output.RowWriter;
+import hushcount.server.settings.Durations;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Several tracks, albums, artists or labels period by period, by the clock or by the time since each one's release. */
+final class Comparison {
+    private static final List<Column> LEADING = List.of(
+            new Column("minute", Column.Type.TEXT),
+            new Column("minutes_since_release", Column.Type.INTEGER),
+            new Column("name", Column.Type.TEXT));
+
+    @Option(
+            names = "--with",
+            paramLabel = "VALUE",
+            description =
+                    "Another value of the first field to compare it with, such as another album. Repeat it for more.")
+    List<String> others = new ArrayList<>();
+
+    @Option(
+            names = "--first",
+            paramLabel = "TIME",
+            description = "In place of --from and --to: so long from each one's own release, such as 48h or 7d.")
+    @Nullable
+    Duration first;
+
+    /** @param minutesOut from the release to the period's end */
+    private record Line(Instant minute, @Nullable Long minutesOut, String name, Answer answer) {}
+
+    /** @param options those of a series */
+    void print(Api api, Map<String, String> key, Map<String, String> options, Display.Format format)
+            throws IOException {
+        if (!options.containsKey("per")) {
+            throw Failure.misuse("--with and --first need --per, such as --per 1h");
+        }
+        if (first != null && Stream.of("day", "from", "to").anyMatch(options::containsKey)) {
+            throw Failure.misuse("--first starts at each release, and takes no --day, --from or --to");
+        }
+        String field = key.keySet().iterator().next();
+        List<Line> lines = new ArrayList<>();
+        for (String name : Stream.concat(Stream.of(key.get(field)), others.stream())
+                .distinct()
+                .toList()) {
+            Map<String, String> own = new HashMap<>(key);
+            own.put(field, name);
+            lines.addAll(linesOf(api, name, own, options));
+        }
+        lines.sort(Comparator.comparingLong(
+                line -> line.minutesOut == null ? line.minute.getEpochSecond() : line.minutesOut));
+        if (format == Display.Format.TABLE) {
+            printTable(lines);
+            return;
+        }
+        RowWriter rows =
+                RowFormat.valueOf(format.name()).open(StandardOutput.STREAM, Answer.columnsAfter(LEADING), Map.of());
+        for (Line line : lines) {
+            rows.write(line.answer.cellsAfter(line.minute.toString(), line.minutesOut, line.name));
+        }
+        rows.finish();
+    }
+
+    private List<Line> linesOf(Api api, String name, Map<String, String> key, Map<String, String> options) {
+        Map<String, Object> body = new HashMap<>(options);
+        body.putAll(Map.of("keys", List.of(key), "group_by", List.of()));
+        Instant release =
+                first == null ? null : releaseOf(api, name, key, ZoneId.of(options.getOrDefault("zone", "UTC")));
+        if (release != null) {
+            body.putAll(Map.of(
+                    "from",
+                    release,
+                    "to",
+                    release.plus(Objects.requireNonNull(first)).minusSeconds(60)));
+        }
+        Api.Response response = api.query("/v1/series", body);
+        return response.require()
+                .required("rows")
+                .valueStream()
+                .map(row -> {
+                    Instant minute = Instant.parse(row.required("minute").asString());
+                    Long minutesOut = release == null
+                            ? null
+                            : Duration.between(release, minute).toMinutes() + 1;
+                    return new Line(minute, minutesOut, name, Answer.of(row, Answer.areOfListeners(response)));
+                })
+                .toList();
+    }
+
+    /** The time that most of its tracks have, so that an earlier single does not date an album. The dashboard's profile.js does the same. */
+    private static Instant releaseOf(Api api, String name, Map<String, String> key, ZoneId zone) {
+        Map<Instant, Long> tracks = new TreeMap<>();
+        for (JsonNode row : api.query("/v1/counts", Map.of("keys", List.of(key), "group_by", List.of("released")))
+                .require()
+                .required("rows")) {
+            String released = row.required("released").asString();
+            if (released.matches("\\d{4}-\\d\\d-\\d\\d(T.*)?")) {
+                Instant time = released.contains("T")
+                        ? Times.instant(released)
+                        : LocalDate.parse(released).atStartOfDay(zone).toInstant();
+                tracks.merge(time, row.required("keys").asLong(), Long::sum);
+            }
+        }
+        return tracks.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow(() -> new Failure("the catalogue has no full date of release for " + name))
+                .getKey();
+    }
+
+    private void printTable(List<Line> lines) {
+        Table table = new Table(
+                List.of(first == null ? "minute" : "since release", "name", "change", "95% interval", "quality"));
+        for (Line line : lines) {
+            table.add(
+                    line.minutesOut == null ? line.minute : Durations.format(Duration.ofMinutes(line.minutesOut)),
+                    line.name,
+                    line.answer.spelt(),
+                    line.answer.interval(),
+                    line.answer.quality().word());
+        }
+        System.out.println(table);
+        lines.stream()
+                .map(line -> line.answer.quality())
+                .distinct()
+                .sorted()
+                .forEach(quality -> System.err.println(quality.explained()));
+    }
+}

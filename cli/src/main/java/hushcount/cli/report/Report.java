@@ -1,0 +1,60 @@
+package hushcount.cli.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.cli.read.Answer;
+import hushcount.formats.output.Column;
+import hushcount.formats.output.RowFormat;
+import hushcount.formats.output.RowWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a report says.
+ *
+ * @param unit what its figures count
+ * @param movement from the period before; null if that cannot be compared
+ * @param missingMinutes those up to its last release that have none
+ * @param omissions a sentence for each part that the cluster could not give
+ */
+record Report(
+        Map<String, String> subject,
+        Days days,
+        String unit,
+        Answer total,
+        @Nullable Answer movement,
+        long missingMinutes,
+        List<Section> sections,
+        List<String> omissions) {
+    static final String DAY = "day";
+
+    /** @param by the field or column whose values its lines are */
+    record Section(String by, List<Line> lines) {}
+
+    /** @param id a track's own, where the name is its title */
+    record Line(String name, String id, Answer answer) {}
+
+    void writeCsv(OutputStream out) throws IOException {
+        // Without the byte-order mark, Excel misreads names with accents.
+        out.write("\uFEFF".getBytes(UTF_8));
+        List<Column> names = Stream.of("by", "name", "id")
+                .map(name -> new Column(name, Column.Type.TEXT))
+                .toList();
+        RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names), Map.of());
+        String title = String.join(", ", subject.values());
+        rows.write(total.cellsAfter("total", title, ""));
+        if (movement != null) {
+            rows.write(movement.cellsAfter("movement", title, ""));
+        }
+        for (Section section : sections) {
+            for (Line line : section.lines) {
+                rows.write(line.answer.cellsAfter(section.by, line.name, line.id));
+            }
+        }
+        rows.finish();
+    }
+}
