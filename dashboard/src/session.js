@@ -32,7 +32,7 @@ function followToken() {
 export function refuseToken(refusal) {
   if (!token()) return;
   sessionStorage.removeItem("token");
-forgetSignOn();
+  forgetSignOn();
   ownToken = null;
   say("refusal", refusal);
   ["freshness", "delay", "problem"].forEach((id) => say(id, ""));
@@ -51,7 +51,7 @@ function showSession() {
 export function watchSession() {
   byId("sign-out").onclick = () => {
     sessionStorage.removeItem("token");
-forgetSignOn();
+    forgetSignOn();
     followToken();
   };
   byId("sign-in").onsubmit = (event) => {

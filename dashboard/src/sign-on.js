@@ -45,7 +45,11 @@ export async function offerProviders() {
   const { providers } = await response.json();
   const buttons = providers.map((provider) => {
     const { host, pathname } = new URL(provider.issuer);
-    const button = el("button", { type: "button", className: "primary" }, `Sign in at ${host}${providers.length > 1 ? pathname : ""}`);
+    const button = el(
+      "button",
+      { type: "button", className: "primary" },
+      `Sign in at ${host}${providers.length > 1 ? pathname : ""}`,
+    );
     button.onclick = () => start(provider).catch(showRefusal);
     return button;
   });
@@ -73,9 +77,13 @@ export async function finishSignOn() {
   history.replaceState(null, "", location.pathname + (attempt?.address ?? ""));
   try {
     // The issuer keeps one provider from being handed another's code (RFC 9207).
-    if (query.get("state") !== attempt?.state || (query.get("iss") ?? attempt.provider.issuer) !== attempt.provider.issuer)
+    if (
+      query.get("state") !== attempt?.state ||
+      (query.get("iss") ?? attempt.provider.issuer) !== attempt.provider.issuer
+    )
       throw new Error("That sign-on was not started in this tab. Sign in again.");
-    if (query.has("error")) throw new Error(`The provider refused: ${query.get("error_description") ?? query.get("error")}`);
+    if (query.has("error"))
+      throw new Error(`The provider refused: ${query.get("error_description") ?? query.get("error")}`);
     const answer = await take("finish", { ...attempt.parameters, code: query.get("code") });
     sessionStorage.setItem("token", answer.token);
     keep("renewal", { provider: attempt.provider, first: answer.token, ...dueAtHalfTime(answer) });
@@ -103,7 +111,9 @@ export async function renewed(first) {
   if (refresh_token && Date.now() >= renewal.due) {
     // After a failure the old token serves until the node refuses it.
     renewing ??= take("renew", { ...provider, refresh_token })
-      .then(dueAtHalfTime, ({ cause }) => ([401, 403].includes(cause) ? { refresh_token: "" } : { due: Date.now() + RETRY_MILLIS }))
+      .then(dueAtHalfTime, ({ cause }) =>
+        [401, 403].includes(cause) ? { refresh_token: "" } : { due: Date.now() + RETRY_MILLIS },
+      )
       .then((changes) => {
         if (kept("renewal")?.first === first) keep("renewal", { ...renewal, ...changes });
         renewing = undefined;

@@ -39,7 +39,10 @@ export async function startDashboard(settings, start) {
     const page = await browser.newPage({ timezoneId: "Pacific/Chatham", ...device });
     page.setDefaultTimeout(30_000);
     page.on("pageerror", (error) => complaints.push(error.message));
-    page.on("console", (line) => line.text().startsWith("Failed to load resource") || complaints.push(line.text()));
+    page.on("console", (line) => {
+      const atProvider = [...origins].slice(1).includes(new URL(page.url()).origin);
+      if (!atProvider && !line.text().startsWith("Failed to load resource")) complaints.push(line.text());
+    });
     page.on("request", (request) => origins.has(new URL(request.url()).origin) || complaints.push(request.url()));
     await page.goto(`${cluster.url}/#${new URLSearchParams({ token: cluster.tokens.analyst, ...address })}`);
     return page;

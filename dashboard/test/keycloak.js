@@ -43,7 +43,14 @@ export async function startKeycloak(dashboard, groupsByUser) {
         publicClient: true,
         redirectUris: [`${dashboard}/`],
         attributes: { "pkce.code.challenge.method": "S256", "oauth2.device.authorization.grant.enabled": "true" },
-        protocolMappers: [{ name: "groups", protocol: "openid-connect", protocolMapper: "oidc-group-membership-mapper", config: groupsInIdToken }],
+        protocolMappers: [
+          {
+            name: "groups",
+            protocol: "openid-connect",
+            protocolMapper: "oidc-group-membership-mapper",
+            config: groupsInIdToken,
+          },
+        ],
       },
     ],
   };

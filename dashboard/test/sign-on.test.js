@@ -67,7 +67,9 @@ describe("single sign-on at Keycloak", { skip: !existsSync(KEYCLOAK) && "a long 
   test("hushcount login prints a token that the other commands take", async () => {
     /** @type {(words: string[], token: string) => import("node:child_process").PromiseWithChild<{stdout: string}>} */
     const run = (words, token) =>
-      promisify(execFile)(LAUNCHER, words, { env: { ...process.env, HUSHCOUNT_URL: cluster.url, HUSHCOUNT_TOKEN: token } });
+      promisify(execFile)(LAUNCHER, words, {
+        env: { ...process.env, HUSHCOUNT_URL: cluster.url, HUSHCOUNT_TOKEN: token },
+      });
     const login = run(["login"], "");
     let said = "";
     login.child.stderr?.on("data", (text) => (said += text));

@@ -465,12 +465,12 @@ paths:
           description: >-
             The step's parameters, encoded as a query is. Where there are several providers, issuer and client choose one.
             start takes redirect_uri. finish takes that, the code from the provider, and start's code_verifier and nonce.
-            renew takes refresh_token, and finish-device takes device_code.
+            renew takes refresh_token, and finish-device takes device_code and code_verifier.
           schema: {type: string}
       responses:
         "200":
           description: >-
-            start gives url, state, nonce and code_verifier, and start-device the answer of RFC 8628. The others give token,
+            start gives url, state, nonce and code_verifier, and start-device the answer of RFC 8628 with a code_verifier. The others give token,
             expires_in and perhaps refresh_token, or pending while nobody has answered a device's request.
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -1,11 +1,10 @@
 package hushcount.cli.read;
 
-import hushcount.cli.api.Times;
-
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.StandardOutput;
 import hushcount.cli.api.Table;
+import hushcount.cli.api.Times;
 import hushcount.formats.output.Column;
 import hushcount.formats.output.RowFormat;
 import hushcount.formats.output.RowWriter;

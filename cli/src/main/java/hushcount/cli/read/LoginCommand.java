@@ -57,6 +57,7 @@ public final class LoginCommand implements Callable<Integer> {
         System.err.println(Table.printable("Open " + address + " and confirm the code "
                 + request.required("user_code").asString()));
         parameters.put("device_code", request.required("device_code").asString());
+        parameters.put("code_verifier", request.required("code_verifier").asString());
         JsonNode answer;
         // The provider ends this with a refusal once the code has expired.
         do {

@@ -71,14 +71,13 @@ final class SignOnEndpoints {
                         registration,
                         new AuthorizationCodeGrant(
                                 new AuthorizationCode(required(given, "code")),
-                                URI.create(required(given, "redirect_uri")),
-                                new CodeVerifier(required(given, "code_verifier"))),
+                                URI.create(required(given, "redirect_uri"))), required(given, "code_verifier"),
                         required(given, "nonce"));
             case "renew" ->
-                redeem(registration, new RefreshTokenGrant(new RefreshToken(required(given, "refresh_token"))), null);
+                redeem(registration, new RefreshTokenGrant(new RefreshToken(required(given, "refresh_token"))), null, null);
             case "start-device" -> providers.call(registration, Provider::startDevice);
             case "finish-device" ->
-                redeem(registration, new DeviceCodeGrant(new DeviceCode(required(given, "device_code"))), null);
+                redeem(registration, new DeviceCodeGrant(new DeviceCode(required(given, "device_code"))), required(given, "code_verifier"), null);
             default -> throw new Refusal(404, "The steps are start, finish, renew, start-device and finish-device.");
         };
     }
@@ -113,8 +112,8 @@ final class SignOnEndpoints {
         return value;
     }
 
-    private Map<String, Object> redeem(Registration registration, AuthorizationGrant grant, @Nullable String nonce) {
-        OIDCTokens tokens = providers.call(registration, provider -> provider.redeem(grant));
+    private Map<String, Object> redeem(Registration registration, AuthorizationGrant grant, @Nullable String codeVerifier, @Nullable String nonce) {
+        OIDCTokens tokens = providers.call(registration, provider -> provider.redeem(grant, codeVerifier));
         if (tokens == null) {
             return Map.of("pending", true);
         }

@@ -70,7 +70,8 @@ class LabelsWeekIT {
                 .start();
         CatalogueUpload.send(
                 cluster.api(Role.OPERATOR), Files.writeString(work.resolve("tracks.csv"), CATALOGUE), Map.of());
-        Stream.of("02-25T12:00", "03-03T01:00", "03-06T05:10", "03-06T21:00", "03-08T09:00").forEach(this::playAt);
+        Stream.of("02-25T12:00", "03-03T01:00", "03-06T05:10", "03-06T21:00", "03-08T09:00")
+                .forEach(this::playAt);
         advanceTo("03-09T06:00");
         cli = Cli.in(work)
                 .with("HUSHCOUNT_URL", cluster.urls().getFirst().toString())
@@ -162,7 +163,9 @@ class LabelsWeekIT {
         run(export, "--key", "track,region", "--out", "regions.parquet").ok();
 
         assertSame(duckDb("week.parquet", "label"), Stream.of(week("--sum").required("sum")));
-        assertSame(duckDb("week.parquet", "track"), week("--group-by", "track").required("rows").valueStream());
+        assertSame(
+                duckDb("week.parquet", "track"),
+                week("--group-by", "track").required("rows").valueStream());
         assertSame(
                 duckDb("week.parquet", "album"),
                 week("--group-by", "album").required("rows").valueStream());
@@ -171,7 +174,7 @@ class LabelsWeekIT {
                 week("--group-by", "region").required("rows").valueStream());
         assertSame(
                 duckDb("week.parquet", "minute, track"),
-                run("get " + LABEL + " --per 1d --from 2026-03-02 --to 2026-03-08 --format json")
+                run("get " + LABEL + " --group-by track --per 1d --from 2026-03-02 --to 2026-03-08 --format json")
                         .json()
                         .required("rows")
                         .valueStream());
@@ -181,7 +184,6 @@ class LabelsWeekIT {
                         .json()
                         .required("rows")
                         .valueStream());
-        System.out.println("DEBUG " + duckDb("week.parquet", "minute") + duckDb("week.parquet", "track"));
         assertThat(run(export).ok().lines())
                 .hasSize(4 * 7)
                 .anyMatch(row -> row.contains("Fog"))

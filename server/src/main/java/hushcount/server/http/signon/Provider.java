@@ -1,5 +1,7 @@
 package hushcount.server.http.signon;
 
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
@@ -110,23 +112,34 @@ public final class Provider {
         if (endpoint == null) {
             throw new Refusal(400, "The provider does not offer the device authorization grant.");
         }
+        // RFC 8628 has no PKCE, but Keycloak demands it here too of a client that must use it. Others ignore it.
+        CodeVerifier verifier = new CodeVerifier();
+        DeviceAuthorizationRequest request = new DeviceAuthorizationRequest.Builder(client).endpointURI(endpoint).scope(SCOPE)
+                .customParameter("code_challenge", CodeChallenge.compute(CodeChallengeMethod.S256, verifier).getValue())
+                .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue()).build();
         try {
             DeviceAuthorizationResponse response =
-                    DeviceAuthorizationResponse.parse(send(new DeviceAuthorizationRequest(endpoint, client, SCOPE)));
+                    DeviceAuthorizationResponse.parse(send(request));
             if (!response.indicatesSuccess()) {
                 throw refused(response.toErrorResponse().getErrorObject());
             }
-            return response.toSuccessResponse().toJSONObject();
+            Map<String, Object> answer = response.toSuccessResponse().toJSONObject();
+answer.put("code_verifier", verifier.getValue());
+return answer;
         } catch (IOException | ParseException e) {
             throw unreachable(metadata.getIssuer(), e);
         }
     }
 
     /** Null while a person has not yet answered a device's request. */
-    public @Nullable OIDCTokens redeem(AuthorizationGrant grant) {
+    public @Nullable OIDCTokens redeem(AuthorizationGrant grant, @Nullable String codeVerifier) {
+        TokenRequest.Builder request = new TokenRequest.Builder(metadata.getTokenEndpointURI(), client, grant);
+        if (codeVerifier != null) {
+            request.customParameter("code_verifier", codeVerifier);
+        }
         try {
             TokenResponse response = OIDCTokenResponseParser.parse(
-                    send(new TokenRequest.Builder(metadata.getTokenEndpointURI(), client, grant).build()));
+                    send(request.build()));
             if (response.indicatesSuccess()) {
                 OIDCTokens tokens = response.toSuccessResponse().getTokens().toOIDCTokens();
                 if (tokens.getIDToken() == null) {
