@@ -10,6 +10,7 @@ import hushcount.server.read.Access;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, describes and removes the catalogue. */
@@ -78,8 +81,13 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         store.store(exchange.bearer().name(), null, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 warnings.addAll(input.copy(body, writer));
-                exchange.reserve((long) Long.BYTES * writer.rows());
-                writer.finish();
+                View view = releases.freshView();
+                Set<String> countedWith = view.schedule().days().stream()
+                        .flatMap(day -> Stream.ofNullable(day.plan().catalogue()))
+                        .collect(Collectors.toSet());
+                Catalogue replaced = countedWith.isEmpty() ? Catalogue.EMPTY : storedIn(view);
+                exchange.reserve(writer.heapBytesToFinish(replaced));
+                writer.finish(replaced, countedWith);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
@@ -88,6 +96,14 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    private Catalogue storedIn(View view) {
+        return Catalogue.of(view, store)
+                .orElseThrow(
+                        () -> new Refusal(
+                                503,
+                                "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it first."));
     }
 
     private void remove(Exchange exchange) throws IOException {

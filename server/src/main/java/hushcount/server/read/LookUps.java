@@ -3,7 +3,6 @@ package hushcount.server.read;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
-import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Group;
@@ -41,11 +40,9 @@ public final class LookUps {
     private final CounterReader counters;
     private final Catalogue catalogue;
     private final Details details;
-    private final LocalFiles files;
     private final Room room;
 
-    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, LocalFiles files, Room room) {
-        this.files = files;
+    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
         this.room = room;
         this.catalogue = catalogue;
         details = new Details(catalogue);
@@ -156,10 +153,7 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(
-                period.end(),
-                new KeyCompletion(period.end(), Naming.ofChanges(movers.stops(), catalogue), catalogue, files),
-                room);
+        KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), catalogue), room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
                 new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
@@ -179,18 +173,19 @@ public final class LookUps {
     }
 
     private KeyCompletion completionAt(List<Stop> stops) {
-        return new KeyCompletion(stops.getLast().release(), Naming.ofTotals(stops, catalogue), catalogue, files);
+        return KeyCompletion.ofTotals(stops, catalogue);
     }
 
     private boolean asksForSum(List<Stop> stops, Map<String, String> key) {
         KeyCompletion completion = completionAt(stops);
-        return completion.naming().asksForSum(completion.withIds(key, List.of()), catalogue);
+        KeyCompletion.Completed completed = completion.withIds(key, List.of());
+        return completed.byItems() || completion.naming().asksForSum(completed.key(), catalogue);
     }
 
     private Table rowsOfKey(List<Stop> stops, Map<String, String> given) {
         KeyCompletion completion = completionAt(stops);
         Map<String, String> key =
-                completion.withTime(completion.withIds(given, List.of())).orElseThrow(completion::notWatched);
+                completion.withTime(completion.withIds(given, List.of()).key()).orElseThrow(completion::notWatched);
         RowReadings readings =
                 read(stops, List.of(stops.getFirst().release().keys().encode(key)));
         return withDetails(readings.layout().table(Map.of(), readings.all()));
