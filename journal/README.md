@@ -61,6 +61,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |
 | | [command-line.md](command-line.md) | Local clusters, start-up time, and `send` |
 | | [connectors.md](connectors.md) | `replay`, and Kafka in both directions |
+| | [labels-tools.md](labels-tools.md) | Sign-on as tokens without a secret, and intervals that add up in SQL |
 | | [dashboard.md](dashboard.md) | Showing what a noisy count is worth, and the demo |
 | Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |

@@ -18,6 +18,7 @@ export const MOST_COMPARED = 4;
  * @property {string} name
  * @property {string} title
  * @property {string | undefined} released its date, if the catalogue has a full one
+ * @property {number | undefined} releasedAt its minute, if the catalogue has a time
  * @property {string} from
  * @property {Row | undefined} total none if its days are still to come
  * @property {Row[]} periods
@@ -30,17 +31,17 @@ const daysAfter = (day, days) => formatDay(parseMinute(day) + days * DAY);
 const daysFrom = (from, to) => (parseMinute(to) - parseMinute(from)) / DAY + 1;
 
 /**
- * The local date that most tracks have, so that an earlier single does not date an album.
+ * The local date, and any time, that most tracks have, so that an earlier single does not date an album.
  * @param {Row[]} rows one for each value of `released`
  * @param {string} timeZone
  */
-function dayOfRelease(rows, timeZone) {
+function releaseOf(rows, timeZone) {
   const [released] = rows
     .map((row) => ({ text: String(row.released), tracks: Number(row.keys ?? 1) }))
     .filter(({ text }) => /^\d{4}-\d\d-\d\d(T[\d:]+Z)?$/.test(text))
     .sort((one, other) => other.tracks - one.tracks || one.text.localeCompare(other.text))
     .map(({ text }) => text);
-  return released?.includes("T") ? new Date(released).toLocaleDateString("sv", { timeZone }) : released;
+  return released?.includes("T") ? { released: new Date(released).toLocaleDateString("sv", { timeZone }), releasedAt: parseMinute(released) } : { released, releasedAt: undefined };
 }
 
 /**
@@ -92,8 +93,8 @@ export async function loadProfile(scene, kind) {
       const byDate = !isTrack && { group_by: columns.filter((column) => column === "released") };
       // The node knows the zones, and refuses one that does not exist.
       const rows = await readRows(urlOf("counts"), { minute: latest, zone, keys: keysOf(name), ...byDate });
-      const released = isTrack || kind === "album" ? dayOfRelease(rows, zone) : undefined;
-      return { name, title: String((isTrack && rows[0]?.title) || name), released };
+      const release = releaseOf(isTrack || kind === "album" ? rows : [], zone);
+      return { name, title: String((isTrack && rows[0]?.title) || name), ...release };
     }),
   );
 
@@ -127,11 +128,12 @@ export async function loadProfile(scene, kind) {
   const subjects = await Promise.all(
     described.map(async (one) => {
       const first = (aligned && one.released) || from;
-      const { minute: last } = daysAt(first);
+      const start = aligned && hourly ? one.releasedAt : undefined;
+      const span = start ? { minute: formatMinute(Math.min(minute, start + days * DAY - 1)), since: formatMinute(start - 1), zone } : daysAt(first);
       const sum = { keys: keysOf(one.name), group_by: [] };
       const [totals, periods] = await Promise.all([
-        readRows(urlOf("counts"), { ...daysAt(first), ...sum }),
-        readRows(urlOf("series"), { from: first, to: last, zone, per: hourly ? "1h" : "1d", ...sum }),
+        readRows(urlOf("counts"), { ...span, ...sum }),
+        readRows(urlOf("series"), { from: start ? formatMinute(start) : first, to: span.minute, zone, per: hourly ? "1h" : "1d", ...sum }),
       ]).catch(ifUnpublished);
       return {
         ...one,

@@ -23,7 +23,7 @@ function periodsOf({ subjects, hourly, aligned }) {
   /** @type {Map<number, string>} */
   const names = new Map();
   const rows = subjects.map(
-    ({ from, periods }) =>
+    ({ from, releasedAt, periods }) =>
       new Map(
         periods.map((row) => {
           const last = parseMinute(row.minute);
@@ -31,7 +31,7 @@ function periodsOf({ subjects, hourly, aligned }) {
           // Hours are counted as they pass, so that one which the clocks repeat keeps a place of its own.
           const midnight = `${from}T00:00:00${String(periods[0]?.period_start ?? "").slice(19) || "Z"}`;
           const place = hourly
-            ? Math.round((parseMinute(start) - parseMinute(midnight)) / HOUR)
+            ? Math.ceil((parseMinute(start) - ((aligned && releasedAt) || parseMinute(midnight))) / HOUR)
             : (parseMinute(start.slice(0, 10)) - parseMinute(from)) / DAY;
           const byClock = start.slice(5, hourly ? 16 : 10).replace("T", " ");
           names.set(place, aligned ? `${hourly ? "Hour" : "Day"} ${place + 1}` : byClock);

@@ -59,7 +59,9 @@ export async function startKeycloak(dashboard, groupsByUser) {
 
   const port = await findPorts();
   const options = ["--import-realm", "--http-host=127.0.0.1", `--http-port=${port}`, "--log-level=error"];
-  const server = spawn(join(home, "bin/kc.sh"), ["start-dev", ...options], { stdio: ["ignore", 2, 2] });
+  // It would otherwise ask this machine's system bus for a directory of users.
+  const alone = "--spi-storage--sssd--enabled=false";
+  const server = spawn(join(home, "bin/kc.sh"), ["start-dev", ...options, alone], { stdio: ["ignore", 2, 2] });
   const ended = once(server, "exit");
   process.once("exit", () => server.kill());
   const issuer = `http://127.0.0.1:${port}/realms/test`;

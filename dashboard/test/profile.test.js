@@ -65,3 +65,16 @@ test("names a track by its title, and says so when a name is unknown", async () 
   await shows(await open({ page: "track", name: "a2" }), "#profile-totals", /Velvet.*200.*since release/);
   await shows(await open({ page: "album", name: "Low Tide", with: "Nothing" }), "#problem", `album "Nothing"`);
 });
+
+test("aligns albums by their times of release, whatever the date of an earlier single", async () => {
+  await cluster.call("operator", "catalogue", [
+    { track: "a0", album: "Low Tide", released: "2026-01-09" },
+    { track: "a1", album: "Low Tide", released: "2026-03-06T05:00Z" },
+    { track: "a2", album: "Low Tide", released: "2026-03-06T05:00Z" },
+    { track: "b1", album: "High Noon", released: "2026-03-05T03:30Z" },
+  ]);
+  const page = await open({ page: "album", name: "Low Tide", with: "High Noon", align: "release" });
+  await shows(page, "#profile-totals", /Low Tide1,600.*since release on 2026-03-06.*High Noon✕790/);
+  for (let hour = 49; hour >= 3; hour--) await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", /^Hour 3Low Tide 0 .*High Noon 700 /);
+});

@@ -6,7 +6,6 @@ import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.device.DeviceCode;
 import com.nimbusds.oauth2.sdk.device.DeviceCodeGrant;
-import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import hushcount.server.admin.Refusal;
@@ -71,13 +70,22 @@ final class SignOnEndpoints {
                         registration,
                         new AuthorizationCodeGrant(
                                 new AuthorizationCode(required(given, "code")),
-                                URI.create(required(given, "redirect_uri"))), required(given, "code_verifier"),
+                                URI.create(required(given, "redirect_uri"))),
+                        required(given, "code_verifier"),
                         required(given, "nonce"));
             case "renew" ->
-                redeem(registration, new RefreshTokenGrant(new RefreshToken(required(given, "refresh_token"))), null, null);
+                redeem(
+                        registration,
+                        new RefreshTokenGrant(new RefreshToken(required(given, "refresh_token"))),
+                        null,
+                        null);
             case "start-device" -> providers.call(registration, Provider::startDevice);
             case "finish-device" ->
-                redeem(registration, new DeviceCodeGrant(new DeviceCode(required(given, "device_code"))), required(given, "code_verifier"), null);
+                redeem(
+                        registration,
+                        new DeviceCodeGrant(new DeviceCode(required(given, "device_code"))),
+                        required(given, "code_verifier"),
+                        null);
             default -> throw new Refusal(404, "The steps are start, finish, renew, start-device and finish-device.");
         };
     }
@@ -112,7 +120,11 @@ final class SignOnEndpoints {
         return value;
     }
 
-    private Map<String, Object> redeem(Registration registration, AuthorizationGrant grant, @Nullable String codeVerifier, @Nullable String nonce) {
+    private Map<String, Object> redeem(
+            Registration registration,
+            AuthorizationGrant grant,
+            @Nullable String codeVerifier,
+            @Nullable String nonce) {
         OIDCTokens tokens = providers.call(registration, provider -> provider.redeem(grant, codeVerifier));
         if (tokens == null) {
             return Map.of("pending", true);

@@ -1,7 +1,5 @@
 package hushcount.server.http.signon;
 
-import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
-
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
@@ -26,6 +24,7 @@ import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
@@ -114,18 +113,24 @@ public final class Provider {
         }
         // RFC 8628 has no PKCE, but Keycloak demands it here too of a client that must use it. Others ignore it.
         CodeVerifier verifier = new CodeVerifier();
-        DeviceAuthorizationRequest request = new DeviceAuthorizationRequest.Builder(client).endpointURI(endpoint).scope(SCOPE)
-                .customParameter("code_challenge", CodeChallenge.compute(CodeChallengeMethod.S256, verifier).getValue())
-                .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue()).build();
+        DeviceAuthorizationRequest request = new DeviceAuthorizationRequest.Builder(client)
+                .endpointURI(endpoint)
+                .scope(SCOPE)
+                .customParameter(
+                        "code_challenge",
+                        CodeChallenge.compute(CodeChallengeMethod.S256, verifier)
+                                .getValue())
+                .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue())
+                .build();
         try {
-            DeviceAuthorizationResponse response =
-                    DeviceAuthorizationResponse.parse(send(request));
+            DeviceAuthorizationResponse response = DeviceAuthorizationResponse.parse(send(request));
             if (!response.indicatesSuccess()) {
                 throw refused(response.toErrorResponse().getErrorObject());
             }
             Map<String, Object> answer = response.toSuccessResponse().toJSONObject();
-answer.put("code_verifier", verifier.getValue());
-return answer;
+            answer.replaceAll((_, value) -> value instanceof Number ? value : value.toString());
+            answer.put("code_verifier", verifier.getValue());
+            return answer;
         } catch (IOException | ParseException e) {
             throw unreachable(metadata.getIssuer(), e);
         }
@@ -138,8 +143,7 @@ return answer;
             request.customParameter("code_verifier", codeVerifier);
         }
         try {
-            TokenResponse response = OIDCTokenResponseParser.parse(
-                    send(request.build()));
+            TokenResponse response = OIDCTokenResponseParser.parse(send(request.build()));
             if (response.indicatesSuccess()) {
                 OIDCTokens tokens = response.toSuccessResponse().getTokens().toOIDCTokens();
                 if (tokens.getIDToken() == null) {
