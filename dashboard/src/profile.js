@@ -41,7 +41,9 @@ function releaseOf(rows, timeZone) {
     .filter(({ text }) => /^\d{4}-\d\d-\d\d(T[\d:]+Z)?$/.test(text))
     .sort((one, other) => other.tracks - one.tracks || one.text.localeCompare(other.text))
     .map(({ text }) => text);
-  return released?.includes("T") ? { released: new Date(released).toLocaleDateString("sv", { timeZone }), releasedAt: parseMinute(released) } : { released, releasedAt: undefined };
+  return released?.includes("T")
+    ? { released: new Date(released).toLocaleDateString("sv", { timeZone }), releasedAt: parseMinute(released) }
+    : { released, releasedAt: undefined };
 }
 
 /**
@@ -129,11 +131,19 @@ export async function loadProfile(scene, kind) {
     described.map(async (one) => {
       const first = (aligned && one.released) || from;
       const start = aligned && hourly ? one.releasedAt : undefined;
-      const span = start ? { minute: formatMinute(Math.min(minute, start + days * DAY - 1)), since: formatMinute(start - 1), zone } : daysAt(first);
+      const span = start
+        ? { minute: formatMinute(Math.min(minute, start + days * DAY - 1)), since: formatMinute(start - 1), zone }
+        : daysAt(first);
       const sum = { keys: keysOf(one.name), group_by: [] };
       const [totals, periods] = await Promise.all([
         readRows(urlOf("counts"), { ...span, ...sum }),
-        readRows(urlOf("series"), { from: start ? formatMinute(start) : first, to: span.minute, zone, per: hourly ? "1h" : "1d", ...sum }),
+        readRows(urlOf("series"), {
+          from: start ? formatMinute(start) : first,
+          to: span.minute,
+          zone,
+          per: hourly ? "1h" : "1d",
+          ...sum,
+        }),
       ]).catch(ifUnpublished);
       return {
         ...one,

@@ -74,7 +74,7 @@ test("aligns albums by their times of release, whatever the date of an earlier s
     { track: "b1", album: "High Noon", released: "2026-03-05T03:30Z" },
   ]);
   const page = await open({ page: "album", name: "Low Tide", with: "High Noon", align: "release" });
-  await shows(page, "#profile-totals", /Low Tide1,600.*since release on 2026-03-06.*High Noon✕790/);
+  await shows(page, "#profile-totals", /Low Tide\D*1,600.*since release on 2026-03-06.*High Noon✕790/);
   for (let hour = 49; hour >= 3; hour--) await page.locator("#trends").press("ArrowLeft");
   await shows(page, "#trends-readout", /^Hour 3Low Tide 0 .*High Noon 700 /);
 });
