@@ -34,6 +34,12 @@ final class Gaussians implements TreeNoise.Source {
     private final byte[] input = new byte[BLOCK];
     private final byte[] block = new byte[BLOCK];
 
+    private final byte[] inputs = new byte[TreeNoise.MOST_AT_ONCE * BLOCK];
+    private final byte[] blocks = new byte[TreeNoise.MOST_AT_ONCE * BLOCK];
+    private final double[] tails = new double[TreeNoise.MOST_AT_ONCE];
+    private final int[] scratch = new int[TreeNoise.MOST_AT_ONCE];
+    private long drawn;
+
     Gaussians(DaySecret secret, int day) {
         mac = secret.mac();
         prefix = ByteBuffer.allocate(5).put(NOISE_DOMAIN).putInt(day).array();
@@ -70,28 +76,72 @@ final class Gaussians implements TreeNoise.Source {
 
     @Override
     public double of(long salt, int number) {
-        long high = encrypt(salt, number);
+        drawn++;
+ long high = encrypt(salt, number);
         long low = (long) LONGS.get(block, Long.BYTES);
         return gaussian(high, low, high << 1 == 0 ? encrypt(salt + 1, number) : 0);
+    }
+
+    @Override
+    public void ofAll(long salt, int[] numbers, int count, double[] values) {
+        encryptAll(salt, numbers, count);
+        for (int i = 0; i < count; i++) {
+            long high = (long) LONGS.get(blocks, i * BLOCK);
+            if (high << 1 == 0) {
+                TreeNoise.Source.super.ofAll(salt, numbers, count, values);
+                return;
+            }
+            tails[i] = usualTail(high, (long) LONGS.get(blocks, i * BLOCK + Long.BYTES));
+        }
+        Quantile.ofTails(tails, count, values, scratch);
+        for (int i = 0; i < count; i++) {
+            values[i] = signed(values[i], (long) LONGS.get(blocks, i * BLOCK));
+        }
+        drawn += count;
+    }
+
+    /** How many it has given. */
+    long drawn() {
+        return drawn;
+    }
+
+    private void encryptAll(long salt, int[] numbers, int count) {
+        for (int i = 0; i < count; i++) {
+            LONGS.set(inputs, i * BLOCK, salt);
+            LONGS.set(inputs, i * BLOCK + Long.BYTES, (long) numbers[i]);
+        }
+        encrypt(inputs, count, blocks);
     }
 
     /** Fills {@link #block}, and returns its first half. */
     private long encrypt(long salt, long number) {
         LONGS.set(input, 0, salt);
         LONGS.set(input, Long.BYTES, number);
+        encrypt(input, 1, block);
+        return (long) LONGS.get(block, 0);
+    }
+
+    private void encrypt(byte[] from, int count, byte[] to) {
         try {
-            cipher.update(input, 0, BLOCK, block);
+            cipher.update(from, 0, count * BLOCK, to);
         } catch (ShortBufferException e) {
             throw new IllegalStateException(e);
         }
-        return (long) LONGS.get(block, 0);
     }
 
     static double gaussian(long high, long low, long more) {
         double tail = high << 1 == 0
                 ? (unsigned(low) + (unsigned(more) + 0.5) * 0x1p-64) * 0x1p-128
-                : ((double) (high & Long.MAX_VALUE) + (unsigned(low) + 0.5) * 0x1p-64) * 0x1p-64;
-        return Double.longBitsToDouble(Double.doubleToRawLongBits(Quantile.ofTail(tail)) ^ (high & Long.MIN_VALUE));
+                : usualTail(high, low);
+        return signed(Quantile.ofTail(tail), high);
+    }
+
+    private static double usualTail(long high, long low) {
+        return ((double) (high & Long.MAX_VALUE) + (unsigned(low) + 0.5) * 0x1p-64) * 0x1p-64;
+    }
+
+    private static double signed(double magnitude, long high) {
+        return Double.longBitsToDouble(Double.doubleToRawLongBits(magnitude) ^ (high & Long.MIN_VALUE));
     }
 
     private static double unsigned(long bits) {

@@ -178,6 +178,11 @@ public final class Publisher {
                 - publish(key, 0, key.length, minute, 0);
     }
 
+    /** How many Gaussians it has drawn. They are nearly all of its work, so this measures work on any machine. */
+    public long gaussiansDrawn() {
+        return gaussians.drawn();
+    }
+
     private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
         int keyIndex = KeyCodec.keyIndex(key, offset);

@@ -2,6 +2,9 @@ package hushcount.privacy.noise;
 
 /** The inverse of the normal tail by Wichura's algorithm AS241. Every JVM gives the same bits. */
 final class Quantile {
+    /** The central formula serves probabilities up to this far from ½, which are 85% of all. */
+    private static final double CENTRE = 0.425;
+
     // Polynomial coefficients, highest power first.
     private static final double[] CENTRE_TOP = {
         2509.0809287301227,
@@ -69,20 +72,40 @@ final class Quantile {
     /** The x ≥ 0 with P(N > x) = p, for 0 < p ≤ ½. */
     static double ofTail(double p) {
         double q = 0.5 - p;
-        if (q <= 0.425) {
-            return q * ratio(CENTRE_TOP, CENTRE_BOTTOM, 0.180625 - q * q);
+        if (q <= CENTRE) {
+            return ofCentre(q);
         }
         double r = Math.sqrt(-StrictMath.log(p));
         return r <= 5 ? ratio(TAIL_TOP, TAIL_BOTTOM, r - 1.6) : ratio(FAR_TOP, FAR_BOTTOM, r - 5);
     }
 
-    private static double ratio(double[] top, double[] bottom, double x) {
-        double above = top[0];
-        double below = bottom[0];
-        for (int power = 1; power < 8; power++) {
-            above = above * x + top[power];
-            below = below * x + bottom[power];
+    /**
+     * The same bits for many probabilities. All get the central formula first, in a loop without branches that the compiler
+     * turns into vector instructions. Those that it does not serve are then worked out again.
+     */
+    static void ofTails(double[] probabilities, int count, double[] quantiles, int[] scratch) {
+        for (int i = 0; i < count; i++) {
+            quantiles[i] = ofCentre(0.5 - probabilities[i]);
         }
-        return above / below;
+        int outside = 0;
+        for (int i = 0; i < count; i++) {
+            scratch[outside] = i;
+            outside += (int) (Double.doubleToRawLongBits(CENTRE - (0.5 - probabilities[i])) >>> (Long.SIZE - 1));
+        }
+        for (int next = 0; next < outside; next++) {
+            quantiles[scratch[next]] = ofTail(probabilities[scratch[next]]);
+        }
+    }
+
+    private static double ofCentre(double q) {
+        return q * ratio(CENTRE_TOP, CENTRE_BOTTOM, 0.180625 - q * q);
+    }
+
+    private static double ratio(double[] top, double[] bottom, double x) {
+        return polynomial(top, x) / polynomial(bottom, x);
+    }
+
+    private static double polynomial(double[] c, double x) {
+        return ((((((c[0] * x + c[1]) * x + c[2]) * x + c[3]) * x + c[4]) * x + c[5]) * x + c[6]) * x + c[7];
     }
 }

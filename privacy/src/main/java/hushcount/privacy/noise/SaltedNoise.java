@@ -20,6 +20,9 @@ final class SaltedNoise implements TreeNoise {
     /** It leaves room up to 256, which is over 30 standard deviations of any total or difference. */
     private static final double UNIT = 0x1p-55;
 
+    /** A smaller block gains nothing from drawing its Gaussians together. */
+    private static final int FEWEST_AT_ONCE = 4;
+
     private static final int[] EVERY_MINUTE = IntStream.range(0, Tree.MINUTES).toArray();
     private static final Map<List<Double>, Spreads> BY_SHARES = new ConcurrentHashMap<>();
 
@@ -31,6 +34,11 @@ final class SaltedNoise implements TreeNoise {
 
     /** By height: the total of the right half that is next. */
     private final long[] rightHalves = new long[Tree.LEVELS - 1];
+
+    // For a block whose every minute is wanted. Its nodes are listed level by level, and its minutes' totals follow theirs.
+    private final int[] nodes = new int[MOST_AT_ONCE];
+    private final double[] ofNodes = new double[MOST_AT_ONCE];
+    private final long[] totals = new long[2 * MOST_AT_ONCE];
 
     /** With fewer shares than the day's tree has, the tree is smaller, and its leaves take the place of minutes. */
     SaltedNoise(List<Double> shares) {
@@ -68,8 +76,11 @@ final class SaltedNoise implements TreeNoise {
                     wanted++;
                 }
                 while (height > 0 && at + (1 << height) > Math.min(end, minutes[wanted] + 1)) {
-                    long difference = fixed(spreads.ofDifference[height], gaussians.of(salt, node(at, height)));
-                    long left = (total + difference) >> 1;
+                    if (at + (1 << height) <= end && isWantedWhole(minutes, wanted, at, 1 << height)) {
+                        divideWhole(gaussians, salt, at, height, total, byMinute);
+                        break;
+                    }
+                    long left = leftHalf(total, spreads.ofDifference[height], gaussians.of(salt, node(at, height)));
                     rightHalves[--height] = total - left;
                     total = left;
                 }
@@ -78,6 +89,45 @@ final class SaltedNoise implements TreeNoise {
                 byMinute[at - 1] = before[at] * UNIT;
             }
         }
+    }
+
+    private static boolean isWantedWhole(int[] minutes, int wanted, int start, int size) {
+        return size >= FEWEST_AT_ONCE
+                && size <= MOST_AT_ONCE
+                && wanted + size <= minutes.length
+                && minutes[wanted + size - 1] < start + size;
+    }
+
+    /** Halves a block down to its minutes, a level at a time. That gives the same bits as going from left to right. */
+    private void divideWhole(Source gaussians, long salt, int start, int height, long total, double[] byMinute) {
+        int count = (1 << height) - 1;
+        for (int depth = 0; depth < height; depth++) {
+            int first = (1 << depth) - 1;
+            int offset = (node(start, height) << depth) - first;
+            for (int i = first; i <= 2 * first; i++) {
+                nodes[i] = offset + i;
+            }
+        }
+        gaussians.ofAll(salt, nodes, count, ofNodes);
+        totals[0] = total;
+        for (int depth = 0; depth < height; depth++) {
+            int first = (1 << depth) - 1;
+            double spread = spreads.ofDifference[height - depth];
+            for (int i = first; i <= 2 * first; i++) {
+                long left = leftHalf(totals[i], spread, ofNodes[i]);
+                totals[2 * i + 1] = left;
+                totals[2 * i + 2] = totals[i] - left;
+            }
+        }
+        long sum = before[start];
+        for (int minute = 0; minute <= count; minute++) {
+            sum += totals[count + minute];
+            byMinute[start + minute] = sum * UNIT;
+        }
+    }
+
+    private static long leftHalf(long total, double spread, double gaussian) {
+        return (total + fixed(spread, gaussian)) >> 1;
     }
 
     /** Given all minutes before the block. Each left half on the way down tells something of its parent's total. */

@@ -58,6 +58,11 @@ public final class Salts {
         return seed != 0 && seed != lastSeed;
     }
 
+    /** Whether both give the same noise. Each salt is a hash of all before it, so the last ones tell. */
+    public boolean agreeWith(Salts other) {
+        return values[values.length - 1] == other.values[other.values.length - 1] && rises.equals(other.rises);
+    }
+
     public Salts withRises(List<Rise> all) {
         return new Salts(firstMinutes, values, lastSeed, List.copyOf(all));
     }

@@ -2,9 +2,19 @@ package hushcount.privacy.noise;
 
 /** Turns a key's Gaussians into the noise of its running totals, for a scale of 1. It is part of the storage format. */
 interface TreeNoise {
-    /** One key's standard Gaussians. */
+    /** The most Gaussians that {@link Source#ofAll} is asked for. */
+ int MOST_AT_ONCE = 256;
+
+ /** One key's standard Gaussians. */
     interface Source {
         double of(long salt, int number);
+
+        /** The same for the first {@code count} numbers, which may be several times faster than one by one. */
+        default void ofAll(long salt, int[] numbers, int count, double[] values) {
+            for (int i = 0; i < count; i++) {
+                values[i] = of(salt, numbers[i]);
+            }
+        }
     }
 
     /** Sets {@code byMinute[first..last]}, and perhaps earlier places. A minute's value is the same in any range. */

@@ -1,5 +1,6 @@
 package hushcount.privacy.noise;
 
+import hushcount.privacy.DaySecret;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -59,6 +60,22 @@ class SamplerTest {
         assertThat(Normal.tail(Gaussians.gaussian(0, 0, 1L << 48))).isCloseTo(0x1p-144, withinPercentage(1e-10));
         assertThat(Gaussians.gaussian(0, 0, 0)).isBetween(16.0, Gaussians.LIMIT);
         assertThat(Gaussians.gaussian(Long.MAX_VALUE, -1, 0)).isBetween(0.0, 1e-15);
+    }
+
+    @Test
+    void gaussiansThatAreDrawnTogetherHaveTheBitsOfThoseDrawnAlone() {
+        Gaussians gaussians = new Gaussians(new DaySecret("5a".repeat(32)), 1);
+        gaussians.select(new byte[1], 0, 1);
+        int[] numbers = IntStream.range(-8, TreeNoise.MOST_AT_ONCE - 8).toArray();
+        // Often enough that the loops are compiled, with whatever vector instructions the machine has.
+        for (int round = 0; round < 20_000; round++) {
+            long salt = round;
+            double[] together = new double[round % TreeNoise.MOST_AT_ONCE + 1];
+            gaussians.ofAll(salt, numbers, together.length, together);
+            double[] alone = new double[together.length];
+            Arrays.setAll(alone, i -> gaussians.of(salt, numbers[i]));
+            assertThat(Arrays.mismatch(together, alone)).isEqualTo(-1);
+        }
     }
 
     @Test

@@ -19,17 +19,23 @@ import java.util.Objects;
  * cannot be listed in the coming window of minutes. So a minute's end compares integers, and derives noise only for keys
  * over their bar. Most keys stay far below it, and have one bar for a long window. A key that passes that gets short
  * windows from then on. Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
+ *
+ * <p>Very many keys may need a bar at once: in a burst, at a start, or when the noise changes. So a key's first window is the
+ * shortest, and the cost of its long one falls into one of the next minutes.
  */
 final class Candidates {
     private static final int LONG_MINUTES = 256;
     private static final int SHORT_MINUTES = 64;
 
-    // A record: the ordinal, with a bit for short windows | the bar | the key's address, a bit if unsaved, and its
-    // length.
+    private static final int FIRST_MINUTES = 8;
+
+    // A record: the ordinal | the bar, above the window's minutes less one | the key's address, a bit if unsaved, and its length.
     private static final int BAR = 4;
     private static final int KEY = 8;
-    private static final int SHORT = Integer.MIN_VALUE;
     private static final int UNSAVED = Pages.BYTES;
+
+    /** A higher bar is stored as this. A bar that is too low only costs tests. */
+    private static final int HIGHEST_BAR = Integer.MAX_VALUE >> Byte.SIZE;
 
     /** The bar of a key that must be tested even in minutes that leave its count as it is. */
     private static final int PASSED = 0;
@@ -51,8 +57,7 @@ final class Candidates {
     /** The minute through which every bar holds. */
     private int renewedFor;
 
-    /** Whether none holds any longer than that. */
-    private boolean allBarsEnd;
+    
 
     interface Visitor {
         void key(int ordinal, byte[] key);
@@ -86,7 +91,7 @@ final class Candidates {
     /** To be called after {@link #add}, before anything else. It is apart so that the rows' loop is compiled without it. */
     void setNewBars() {
         for (; withoutBar > 0; withoutBar--) {
-            setBar(records.address(records.size() - withoutBar));
+            setBar(records.address(records.size() - withoutBar), FIRST_MINUTES);
         }
     }
 
@@ -96,23 +101,23 @@ final class Candidates {
             return;
         }
         renewedFor = minute;
-        boolean allEnded = allBarsEnd;
-        allBarsEnd = false;
+        
         for (int i = 0; i < records.size(); i++) {
             long record = records.address(i);
-            if (allEnded || minutesLeft(record) == window(record) - 1 || bar(record) == STALE) {
-                setBar(record);
+            int window = window(record);
+            if (minutesLeft(record, window) == window - 1 || bar(record) == STALE) {
+                setBar(record, window == FIRST_MINUTES ? LONG_MINUTES : window);
             }
         }
     }
 
-    /** The noise has changed from this minute on. Its release waits for the new bars, so they hold for it alone. */
+    /** The noise has changed from this minute on. */
     void renewAll(int minute, Salts newSalts) {
         salts = newSalts;
         renewedFor = minute;
-        allBarsEnd = true;
+        
         for (int i = 0; i < records.size(); i++) {
-            setBar(records.address(i));
+            setBar(records.address(i), FIRST_MINUTES);
         }
     }
 
@@ -160,8 +165,7 @@ final class Candidates {
                 records.removeLast();
                 return;
             }
-            ALL.set(JAVA_INT_UNALIGNED, record + BAR, window(record) == LONG_MINUTES ? STALE : PASSED);
-            ALL.set(JAVA_INT_UNALIGNED, record, ordinal | SHORT);
+            store(record, window(record) == SHORT_MINUTES ? PASSED : STALE, SHORT_MINUTES);
         }
         long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
         if ((place & UNSAVED) != 0) {
@@ -170,13 +174,17 @@ final class Candidates {
         }
     }
 
-    private void setBar(long record) {
+    private void setBar(long record, int window) {
         byte[] key = key(record);
-        int last = allBarsEnd ? renewedFor : Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record));
+        int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record, window));
         long bar = plan.publisher(salts).listingBar(key, 0, key.length, renewedFor, last);
         boolean passed = entries.count(entries.at(ordinal(record))) >= bar;
         entries.requireUpToDate(ordinal(record));
-        ALL.set(JAVA_INT_UNALIGNED, record + BAR, passed ? PASSED : Math.clamp(bar, 0, Integer.MAX_VALUE));
+        store(record, passed ? PASSED : Math.clamp(bar, 0, HIGHEST_BAR), window);
+    }
+
+    private static void store(long record, int bar, int window) {
+        ALL.set(JAVA_INT_UNALIGNED, record + BAR, bar << Byte.SIZE | (window - 1));
     }
 
     /** The key's bytes, verified. */
@@ -192,19 +200,19 @@ final class Candidates {
     }
 
     private static int ordinal(long record) {
-        return ALL.get(JAVA_INT_UNALIGNED, record) & ~SHORT;
+        return ALL.get(JAVA_INT_UNALIGNED, record);
     }
 
     private static int bar(long record) {
-        return ALL.get(JAVA_INT_UNALIGNED, record + BAR);
+        return ALL.get(JAVA_INT_UNALIGNED, record + BAR) >> Byte.SIZE;
     }
 
     private static int window(long record) {
-        return (ALL.get(JAVA_INT_UNALIGNED, record) & SHORT) == 0 ? LONG_MINUTES : SHORT_MINUTES;
+        return (ALL.get(JAVA_INT_UNALIGNED, record + BAR) & 0xff) + 1;
     }
 
     /** How many more minutes the key's window has. */
-    private int minutesLeft(long record) {
-        return (ordinal(record) - renewedFor) & (window(record) - 1);
+    private int minutesLeft(long record, int window) {
+ return (ordinal(record) - renewedFor) & (window - 1);
     }
 }

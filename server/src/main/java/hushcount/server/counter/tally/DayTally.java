@@ -165,7 +165,8 @@ public final class DayTally implements AutoCloseable {
         if (isWanted) {
             writeRun();
             slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
-            open.add(slices);
+            open.expectSeed(salting.seedOf(midnight + open.minute()));
+ open.add(slices);
         }
     }
 

@@ -38,8 +38,11 @@ final class OpenMinute {
     private final long highestFloor;
 
     private int minute;
-    /** Of the closed minutes. Bars are set as if the last one went on, which it does until the controller draws a new seed. */
+    /** Of the closed minutes. */
     private Salts salts;
+
+    /** Those under which the bars are set, and the open minute will probably close. */
+    private Salts expectedSalts;
 
     private long seed;
 
@@ -56,6 +59,7 @@ final class OpenMinute {
     OpenMinute(Plan plan, Salts salts, KeyHasher hasher, KeyTable keys, Candidates candidates, int minute) {
         this.plan = plan;
         this.salts = salts;
+ this.expectedSalts = salts;
         this.hasher = hasher;
         this.keys = keys;
         this.counts = new ChangedCounts(keys);
@@ -95,6 +99,11 @@ final class OpenMinute {
         candidates.setNewBars();
     }
 
+    /** Sets the bars for the controller's present seed now, so that the release need not wait for them. */
+    void expectSeed(long drawn) {
+        expect(salts.then(minute, drawn));
+    }
+
     void add(List<Slice> slices) {
         candidates.renew(minute);
         prepareKnownKeys();
@@ -126,11 +135,11 @@ final class OpenMinute {
         BitSet listed = new BitSet(0);
         ListingBlocks listings = new ListingBlocks(Kind.LISTINGS, minute, spill);
         ListingBlocks newCandidates = new ListingBlocks(Kind.CANDIDATES, minute, spill);
+        salts = salts.then(minute, seed);
         if (factor > Rise.factorAt(salts.rises(), minute)) {
-            take(salts.then(minute, seed).withRises(new Rise(minute, factor).after(salts.rises())));
-        } else if (salts.changeWith(seed)) {
-            take(salts.then(minute, seed));
+            salts = salts.withRises(new Rise(minute, factor).after(salts.rises()));
         }
+        expect(salts);
         prepareKnownKeys();
 
         Candidates.Visitor list = (ordinal, key) -> {
@@ -167,9 +176,12 @@ final class OpenMinute {
         counts.clear();
     }
 
-    private void take(Salts changed) {
-        salts = changed;
-        candidates.renewAll(minute, salts);
+    private void expect(Salts coming) {
+        if (coming.agreeWith(expectedSalts)) {
+            return;
+        }
+        expectedSalts = coming;
+        candidates.renewAll(minute, coming);
         if (knownKeys != null) {
             knownKeys.dropBars();
         }
@@ -177,7 +189,7 @@ final class OpenMinute {
 
     private void prepareKnownKeys() {
         if (knownKeys != null) {
-            knownKeys.prepare(minute, salts, listedToday);
+            knownKeys.prepare(minute, expectedSalts, listedToday);
         }
     }
 
