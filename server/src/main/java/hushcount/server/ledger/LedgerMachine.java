@@ -443,13 +443,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     void addToSeed(Path seed) throws IOException {}
 
     final Remainder linkOutbox(Path snapshot) throws IOException {
-        List<Path> inherited = outbox.linkInto(snapshot);
+        
         // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
-        return () -> {
-            for (Path file : inherited) {
-                Manifest.verifyVouched(file);
-            }
-        };
+        return outbox.linkInto(snapshot)::vouch;
     }
 
     /** Takes an entry's chunks to the outbox, and shows other threads how far the shard has come. */

@@ -108,12 +108,7 @@ public final class Manifest {
         }
     }
 
-    /** Reads a file that is vouched for but not yet sealed in, and throws {@link DamagedFileException} if it has changed. */
-    public static void verifyVouched(Path file) throws IOException {
-        if (vouchedChecksum(file) != checksum(file)) {
-            throw new DamagedFileException(file, "it has changed since it was written");
-        }
-    }
+    
 
     /** What a sealed directory records. */
     public static List<Entry> entriesOf(Path directory) throws IOException {
@@ -135,9 +130,7 @@ public final class Manifest {
         return file.resolveSibling(file.getFileName() + VOUCHER);
     }
 
-    private static int vouchedChecksum(Path file) throws IOException {
-        return Integer.parseInt(Files.readString(voucherOf(file)));
-    }
+    
 
     private static void redeem(Path voucher, Map<Path, Integer> checksums) throws IOException {
         String own = voucher.getFileName().toString();

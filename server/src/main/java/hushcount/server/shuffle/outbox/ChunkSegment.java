@@ -203,12 +203,13 @@ final class ChunkSegment implements AutoCloseable {
     }
 
     /** The segment must no longer be filling. */
-    Path linkInto(Path snapshot) throws IOException {
-        int checksum = awaitSaved();
-        Path link = Files.createLink(snapshot.resolve(file.getFileName()), file);
-        Manifest.vouch(link, checksum);
+    void linkInto(Path snapshot) throws IOException {
+        Files.createLink(snapshot.resolve(name()), file);
         inSnapshot = true;
-        return link;
+    }
+
+    String name() {
+        return file.getFileName().toString();
     }
 
     void delete() throws IOException {
@@ -245,7 +246,8 @@ final class ChunkSegment implements AutoCloseable {
         return (int) crc.getValue();
     }
 
-    private int awaitSaved() throws IOException {
+    /** Returns the file's checksum, once it is synced. */
+ int awaitSaved() throws IOException {
         try {
             return Objects.requireNonNull(saving).join();
         } catch (CompletionException e) {

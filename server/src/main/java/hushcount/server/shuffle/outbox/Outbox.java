@@ -1,5 +1,6 @@
 package hushcount.server.shuffle.outbox;
 
+import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.store.DamagedFileException;
@@ -62,6 +63,8 @@ public final class Outbox implements AutoCloseable {
     private int firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
     private int firstRetainedMinute;
     private int askedInMinute;
+ private int checkedInMinute;
+ private long checkedSeq = -1;
 
     private volatile Chain chain = new Chain(new TreeMap<>(), null, new MinuteSums());
     private volatile @Nullable DamagedFileException damage;
@@ -184,22 +187,39 @@ public final class Outbox implements AutoCloseable {
     /**
      * Hard-links every chunk into a snapshot. Those files never change again.
      *
-     * @return the links to files that an earlier snapshot had too, which have had time to rot
+     * @return what must follow before the snapshot is sealed. Only that waits for the disk, and chunks may be added meanwhile.
      */
-    public synchronized List<Path> linkInto(Path snapshot) throws IOException {
+    public synchronized LinkedSegments linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
         endSegment();
         bytesOnlyInSnapshot = 0;
         firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
-        List<Path> inherited = new ArrayList<>();
+        var linked = new LinkedSegments(snapshot, List.copyOf(chain.segments().values()), dueForCheck());
         for (ChunkSegment segment : chain.segments().values()) {
-            boolean old = segment.isInSnapshot();
-            Path link = segment.linkInto(snapshot);
-            if (old) {
-                inherited.add(link);
-            }
+            segment.linkInto(snapshot);
         }
-        return inherited;
+        return linked;
+    }
+
+    /**
+     * Files that pass from one snapshot to the next have had time to rot. They take turns to be read, one in a minute, since a
+     * busy shard has a gigabyte of them and a snapshot every few seconds.
+     */
+    private @Nullable ChunkSegment dueForCheck() {
+        Cursor end = chain.end();
+        if (end == null || end.openMinute() == checkedInMinute) {
+            return null;
+        }
+        ChunkSegment next = Stream.of(chain.segments().tailMap(checkedSeq, false), chain.segments())
+                .flatMap(segments -> segments.values().stream())
+                .filter(ChunkSegment::isInSnapshot)
+                .findFirst()
+                .orElse(null);
+        if (next != null) {
+            checkedInMinute = end.openMinute();
+            checkedSeq = next.firstSeq();
+        }
+        return next;
     }
 
     /** Earlier rows are past the retention. A quiet shard would go on filling their segment, which could not be trimmed. */

@@ -68,7 +68,7 @@ class OutboxTest {
         append(NOON);
         Cursor then = append(NOON + 1);
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
-        outbox.linkInto(snapshot);
+        outbox.linkInto(snapshot).vouch();
         Manifest.seal(snapshot);
         append(NOON + 2);
         outbox.trimThrough(NOON);
@@ -98,7 +98,7 @@ class OutboxTest {
         assertThat(outbox.sumsThrough(NOON).orElseThrow().of(NOON)).isNotZero().isEqualTo(sum);
 
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
-        outbox.linkInto(snapshot);
+        outbox.linkInto(snapshot).vouch();
         Manifest.seal(snapshot);
         outbox.restart(end, snapshot);
         assertThat(outbox.sumsThrough(NOON).orElseThrow().of(NOON)).isEqualTo(sum);
@@ -116,8 +116,8 @@ class OutboxTest {
     void anyDamagedByteIsNoticedAndStopsTheReplica() throws IOException {
         Cursor end = append(NOON);
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
-        outbox.linkInto(snapshot);
-        Path file = Directories.list(snapshot).getFirst();
+        outbox.linkInto(snapshot).vouch();
+        Path file = Directories.list(snapshot).stream().filter(each -> each.toString().endsWith(ChunkSegment.SUFFIX)).findFirst().orElseThrow();
         Manifest.seal(snapshot);
         byte[] sound = Files.readAllBytes(file);
         for (int at = 0; at < sound.length; at++) {
@@ -140,13 +140,43 @@ class OutboxTest {
             append(NOON - 1);
             copy(read(from), fromMemory);
             snapshot = Files.createDirectory(root.resolve("snapshot-" + segment));
-            outbox.linkInto(snapshot);
+            outbox.linkInto(snapshot).vouch();
         }
         ByteWriter again = new ByteWriter();
         copy(read(START), again);
         assertThat(again.toByteArray()).isNotEmpty().isEqualTo(fromMemory.toByteArray());
         Manifest.seal(snapshot);
         Manifest.verify(snapshot);
+    }
+
+    @Test
+    void snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn() throws IOException {
+        Path snapshot = root;
+        for (int segment = 0; segment < 4; segment++) {
+            append(NOON - 1);
+            snapshot = snapshot();
+        }
+        Path third = Directories.list(snapshot).stream()
+                .filter(file -> file.toString().endsWith(ChunkSegment.SUFFIX))
+                .sorted()
+                .toList()
+                .get(2);
+        byte[] rotten = Files.readAllBytes(third);
+        rotten[0] ^= 1;
+        Files.write(third, rotten);
+
+        snapshot();
+        append(NOON);
+        snapshot();
+        snapshot();
+        append(NOON + 1);
+        assertThatThrownBy(this::snapshot).isInstanceOf(DamagedFileException.class);
+    }
+
+    private Path snapshot() throws IOException {
+        Path snapshot = Files.createTempDirectory(root, "snapshot");
+        outbox.linkInto(snapshot).vouch();
+        return snapshot;
     }
 
     private static void copy(Outbox.Reading reading, ByteWriter out) {
