@@ -77,7 +77,7 @@ final class Gaussians implements TreeNoise.Source {
     @Override
     public double of(long salt, int number) {
         drawn++;
- long high = encrypt(salt, number);
+        long high = encrypt(salt, number);
         long low = (long) LONGS.get(block, Long.BYTES);
         return gaussian(high, low, high << 1 == 0 ? encrypt(salt + 1, number) : 0);
     }
@@ -130,9 +130,8 @@ final class Gaussians implements TreeNoise.Source {
     }
 
     static double gaussian(long high, long low, long more) {
-        double tail = high << 1 == 0
-                ? (unsigned(low) + (unsigned(more) + 0.5) * 0x1p-64) * 0x1p-128
-                : usualTail(high, low);
+        double tail =
+                high << 1 == 0 ? (unsigned(low) + (unsigned(more) + 0.5) * 0x1p-64) * 0x1p-128 : usualTail(high, low);
         return signed(Quantile.ofTail(tail), high);
     }
 

@@ -35,7 +35,8 @@ final class SaltedNoise implements TreeNoise {
     /** By height: the total of the right half that is next. */
     private final long[] rightHalves = new long[Tree.LEVELS - 1];
 
-    // For a block whose every minute is wanted. Its nodes are listed level by level, and its minutes' totals follow theirs.
+    // For a block whose every minute is wanted. Its nodes are listed level by level, and its minutes' totals follow
+    // theirs.
     private final int[] nodes = new int[MOST_AT_ONCE];
     private final double[] ofNodes = new double[MOST_AT_ONCE];
     private final long[] totals = new long[2 * MOST_AT_ONCE];

@@ -3,9 +3,9 @@ package hushcount.privacy.noise;
 /** Turns a key's Gaussians into the noise of its running totals, for a scale of 1. It is part of the storage format. */
 interface TreeNoise {
     /** The most Gaussians that {@link Source#ofAll} is asked for. */
- int MOST_AT_ONCE = 256;
+    int MOST_AT_ONCE = 256;
 
- /** One key's standard Gaussians. */
+    /** One key's standard Gaussians. */
     interface Source {
         double of(long salt, int number);
 

@@ -1,11 +1,11 @@
 package hushcount.privacy.noise;
 
-import hushcount.privacy.DaySecret;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import hushcount.privacy.DaySecret;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Normal;
 import hushcount.privacy.Publishing;

@@ -25,7 +25,6 @@ import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
-import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventColumns;
 import hushcount.wire.HashRange;
@@ -443,7 +442,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     void addToSeed(Path seed) throws IOException {}
 
     final Remainder linkOutbox(Path snapshot) throws IOException {
-        
+
         // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
         return outbox.linkInto(snapshot)::vouch;
     }

@@ -108,8 +108,6 @@ public final class Manifest {
         }
     }
 
-    
-
     /** What a sealed directory records. */
     public static List<Entry> entriesOf(Path directory) throws IOException {
         List<Entry> entries = new ArrayList<>();
@@ -129,8 +127,6 @@ public final class Manifest {
     private static Path voucherOf(Path file) {
         return file.resolveSibling(file.getFileName() + VOUCHER);
     }
-
-    
 
     private static void redeem(Path voucher, Map<Path, Integer> checksums) throws IOException {
         String own = voucher.getFileName().toString();

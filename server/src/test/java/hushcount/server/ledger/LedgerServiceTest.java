@@ -163,8 +163,8 @@ class LedgerServiceTest {
             ledgers.set(new Progress(null, horizon + 1, horizon, Minutes.startMillis(horizon + 1), 0));
             until(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == horizon);
             ledgers.retainFrom(DAY + 1);
- until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
- // The erasure's snapshot may have come late and hold the last entry. The next can then be a seal later.
+            until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
+            // The erasure's snapshot may have come late and hold the last entry. The next can then be a seal later.
             ledgers.setClock(horizon + 2);
             until(() -> !onDisk(track));
         }

@@ -6,9 +6,11 @@ import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tree;
 import hushcount.privacy.noise.Publisher;
+import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
@@ -19,11 +21,9 @@ import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.view.LedgerShard;
-import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Salting;
 import hushcount.wire.HashRange;
-import hushcount.formats.Minutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,9 @@ class NoiseWorkUnderElectionsTest {
     @Test
     void aNewLeaderInEveryMinuteAddsNoWorkToAValueOrARelease() throws IOException {
         Work steady = count(false);
-        assertThat(steady.rows().getFirst()).as("the bars of keys that are not listed").isPositive();
+        assertThat(steady.rows().getFirst())
+                .as("the bars of keys that are not listed")
+                .isPositive();
         assertThat(steady.releases()).containsOnly(0L);
         assertThat(steady.value()).isBetween(1L, 3L * Tree.LEVELS);
 
@@ -71,10 +73,13 @@ class NoiseWorkUnderElectionsTest {
             for (int minute = NOON; minute < NOON + MINUTES; minute++) {
                 Collections.rotate(members, changesLeaders ? 1 : 0);
                 ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(List.copyOf(members)), 0, 0, null));
-                until(() -> ledgers.copy(members.getFirst(), 1).filter(LedgerCopy::leader).isPresent());
+                until(() -> ledgers.copy(members.getFirst(), 1)
+                        .filter(LedgerCopy::leader)
+                        .isPresent());
                 ledgers.setClock(minute + 1);
                 rows.add(drawnBy(publisher, () -> feedMinute(ledgers.on(members.getFirst()), tally)));
-                releases.add(drawnBy(publisher, () -> assertThat(tally.closeMinute()).isTrue()));
+                releases.add(
+                        drawnBy(publisher, () -> assertThat(tally.closeMinute()).isTrue()));
             }
             byte[] key = KeyCodec.encode(0, List.of("t0", "US"));
             int last = Minutes.ofDay(tally.closedMinute());

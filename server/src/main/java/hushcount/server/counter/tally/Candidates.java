@@ -29,7 +29,8 @@ final class Candidates {
 
     private static final int FIRST_MINUTES = 8;
 
-    // A record: the ordinal | the bar, above the window's minutes less one | the key's address, a bit if unsaved, and its length.
+    // A record: the ordinal | the bar, above the window's minutes less one | the key's address, a bit if unsaved, and
+    // its length.
     private static final int BAR = 4;
     private static final int KEY = 8;
     private static final int UNSAVED = Pages.BYTES;
@@ -56,8 +57,6 @@ final class Candidates {
 
     /** The minute through which every bar holds. */
     private int renewedFor;
-
-    
 
     interface Visitor {
         void key(int ordinal, byte[] key);
@@ -101,7 +100,7 @@ final class Candidates {
             return;
         }
         renewedFor = minute;
-        
+
         for (int i = 0; i < records.size(); i++) {
             long record = records.address(i);
             int window = window(record);
@@ -115,7 +114,7 @@ final class Candidates {
     void renewAll(int minute, Salts newSalts) {
         salts = newSalts;
         renewedFor = minute;
-        
+
         for (int i = 0; i < records.size(); i++) {
             setBar(records.address(i), FIRST_MINUTES);
         }
@@ -213,6 +212,6 @@ final class Candidates {
 
     /** How many more minutes the key's window has. */
     private int minutesLeft(long record, int window) {
- return (ordinal(record) - renewedFor) & (window - 1);
+        return (ordinal(record) - renewedFor) & (window - 1);
     }
 }

@@ -166,7 +166,7 @@ public final class DayTally implements AutoCloseable {
             writeRun();
             slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
             open.expectSeed(salting.seedOf(midnight + open.minute()));
- open.add(slices);
+            open.add(slices);
         }
     }
 

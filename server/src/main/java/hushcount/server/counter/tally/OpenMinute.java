@@ -59,7 +59,7 @@ final class OpenMinute {
     OpenMinute(Plan plan, Salts salts, KeyHasher hasher, KeyTable keys, Candidates candidates, int minute) {
         this.plan = plan;
         this.salts = salts;
- this.expectedSalts = salts;
+        this.expectedSalts = salts;
         this.hasher = hasher;
         this.keys = keys;
         this.counts = new ChangedCounts(keys);

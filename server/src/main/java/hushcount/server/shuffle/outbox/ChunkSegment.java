@@ -247,7 +247,7 @@ final class ChunkSegment implements AutoCloseable {
     }
 
     /** Returns the file's checksum, once it is synced. */
- int awaitSaved() throws IOException {
+    int awaitSaved() throws IOException {
         try {
             return Objects.requireNonNull(saving).join();
         } catch (CompletionException e) {

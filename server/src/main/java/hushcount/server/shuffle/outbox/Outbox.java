@@ -1,6 +1,5 @@
 package hushcount.server.shuffle.outbox;
 
-import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.store.DamagedFileException;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,8 +63,8 @@ public final class Outbox implements AutoCloseable {
     private int firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
     private int firstRetainedMinute;
     private int askedInMinute;
- private int checkedInMinute;
- private long checkedSeq = -1;
+    private int checkedInMinute;
+    private long checkedSeq = -1;
 
     private volatile Chain chain = new Chain(new TreeMap<>(), null, new MinuteSums());
     private volatile @Nullable DamagedFileException damage;

@@ -25,7 +25,8 @@ class BurstOfCandidatesTest {
             tally.follow(new Salting(List.of(new Salting.Draw(MIDNIGHT, 7)), Salting.NONE.custody()));
             for (int minute = 0; minute < 20; minute++) {
                 long before = publisher.gaussiansDrawn();
-                ShardDays.countOneMinute(tally, minute == 0 ? keys : List.of(), (int) PLAN.calibration().floor(0));
+                ShardDays.countOneMinute(tally, minute == 0 ? keys : List.of(), (int)
+                        PLAN.calibration().floor(0));
                 assertThat((publisher.gaussiansDrawn() - before) / keys.size())
                         .as("the Gaussians for a key in minute %s", minute)
                         .isLessThan((minute == 0 ? 2L : 3L) * Tree.LEVELS);

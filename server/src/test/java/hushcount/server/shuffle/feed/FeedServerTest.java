@@ -67,7 +67,8 @@ class FeedServerTest implements Peers {
     void sealsAreServedWhileALaggingCounterWaitsForARead() throws Exception {
         Cursor newest = Cursor.first(1, NOON);
         for (int segment = 1; segment <= 2; segment++) {
-            slow.linkInto(Files.createDirectory(root.resolve("snapshot" + segment))).vouch();
+            slow.linkInto(Files.createDirectory(root.resolve("snapshot" + segment)))
+                    .vouch();
             newest = seal(slow);
         }
         // Opening a pipe waits for its other end, as a read waits for a stalled disk.

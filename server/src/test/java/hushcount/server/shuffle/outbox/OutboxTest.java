@@ -117,7 +117,10 @@ class OutboxTest {
         Cursor end = append(NOON);
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         outbox.linkInto(snapshot).vouch();
-        Path file = Directories.list(snapshot).stream().filter(each -> each.toString().endsWith(ChunkSegment.SUFFIX)).findFirst().orElseThrow();
+        Path file = Directories.list(snapshot).stream()
+                .filter(each -> each.toString().endsWith(ChunkSegment.SUFFIX))
+                .findFirst()
+                .orElseThrow();
         Manifest.seal(snapshot);
         byte[] sound = Files.readAllBytes(file);
         for (int at = 0; at < sound.length; at++) {
