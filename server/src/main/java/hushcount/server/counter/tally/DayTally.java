@@ -165,6 +165,7 @@ public final class DayTally implements AutoCloseable {
         if (isWanted) {
             writeRun();
             slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
+            open.expectSeed(salting.seedOf(midnight + open.minute()));
             open.add(slices);
         }
     }
