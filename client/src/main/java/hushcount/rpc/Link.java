@@ -289,7 +289,8 @@ final class Link {
         progressNanos = System.nanoTime();
         if ((ready & SelectionKey.OP_READ) != 0) {
             showLifeDuringSlowFrame();
-            try (Cork unused = Cork.hold()) {
+            Cork cork = Cork.hold();
+            try (cork) {
                 input.read(buffers, Objects.requireNonNull(receiver));
             }
         }

@@ -92,7 +92,8 @@ class RpcTest {
             assertThat(answers).noneMatch(CompletableFuture::isDone);
         }
 
-        IntStream.range(0, 500).forEach(size -> assertThat(answers.get(size).join()).hasSize(size));
+        IntStream.range(0, 500)
+                .forEach(size -> assertThat(answers.get(size).join()).hasSize(size));
     }
 
     @Test
