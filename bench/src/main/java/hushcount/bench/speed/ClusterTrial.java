@@ -1,6 +1,5 @@
 package hushcount.bench.speed;
 
-import java.util.ArrayList;
 import hushcount.bench.Figures;
 import hushcount.bench.Processes;
 import hushcount.cli.api.Access;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,7 +46,8 @@ final class ClusterTrial implements AutoCloseable {
         HTTP
     }
 
-    private ClusterTrial(Workload workload, LocalCluster cluster, int producers) throws IOException, InterruptedException {
+    private ClusterTrial(Workload workload, LocalCluster cluster, int producers)
+            throws IOException, InterruptedException {
         this.workload = workload;
         this.cluster = cluster;
         cluster.awaitSettled();
@@ -144,7 +145,10 @@ final class ClusterTrial implements AutoCloseable {
     private LoadDriver drive(Traffic traffic, Instant begin, Route route) {
         SSLSocketFactory tls = http.sslContext().getSocketFactory();
         Supplier<Sender> senders = () -> switch (route) {
-            case JAVA_CLIENT -> new SendersInTurn(clients.stream().<Sender>map(client -> new ClientSender(client, traffic.model())).toList());
+            case JAVA_CLIENT ->
+                new SendersInTurn(clients.stream()
+                        .<Sender>map(client -> new ClientSender(client, traffic.model()))
+                        .toList());
             case HTTP -> new HttpSender(tls, cluster.urls(), cluster.token(Role.INGEST), traffic.model());
         };
         return LoadDriver.start(

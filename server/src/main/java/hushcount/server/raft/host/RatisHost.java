@@ -1,6 +1,5 @@
 package hushcount.server.raft.host;
 
-import hushcount.server.raft.run.AppenderThread;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.PeerMethod;
@@ -20,6 +19,7 @@ import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.ReplicaRewrite;
 import hushcount.server.raft.log.SnapshotFetcher;
 import hushcount.server.raft.log.StoredReplica;
+import hushcount.server.raft.run.AppenderThread;
 import hushcount.server.raft.run.RatisRun;
 import hushcount.server.raft.run.ReplicaParts;
 import hushcount.server.raft.run.Snapshotter;

@@ -1,7 +1,5 @@
 package hushcount.server.raft.log;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.ratis.util.function.CheckedSupplier;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.apache.ratis.util.function.CheckedConsumer;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does a log's work on the disk in order, with one sync for all that has gathered. A failure ends the replica's run, and

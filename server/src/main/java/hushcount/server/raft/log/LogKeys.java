@@ -1,17 +1,17 @@
 package hushcount.server.raft.log;
 
-import org.jspecify.annotations.Nullable;
-import java.lang.ref.WeakReference;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DayKey;
 import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.UnreadableFileException;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,25 +1,20 @@
 package hushcount.server.raft.run;
 
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.util.LifeCycle;
-import java.util.function.Consumer;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.link.Terms;
 import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.standing.MemberChange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -27,6 +22,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -226,7 +222,8 @@ final class Appender extends LogAppenderBase {
     }
 
     private boolean isCommitNews() {
-        long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+        long commit =
+                Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
         return !silenced && announcedCommit < Math.min(commit, lastUrgentIndex);
     }
 
@@ -336,7 +333,8 @@ final class Appender extends LogAppenderBase {
             return null;
         }
         var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(route.toBuilder().setTimeoutMs(stalls.measured().toMillis()))
+                .setServerRequest(
+                        route.toBuilder().setTimeoutMs(stalls.measured().toMillis()))
                 .setLeaderTerm(term)
                 .setLeaderCommit(commit)
                 .setInitializing(isNewcomer())

@@ -1,6 +1,5 @@
 package hushcount.server.raft.run;
 
-import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.standing.Membership;
@@ -22,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;

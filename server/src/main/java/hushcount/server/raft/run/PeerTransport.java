@@ -95,7 +95,10 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         var _ = send(
-                GroupLink.Method.TAKE_OVER, request.getServerRequest(), request, StartLeaderElectionReplyProto.parser());
+                GroupLink.Method.TAKE_OVER,
+                request.getServerRequest(),
+                request,
+                StartLeaderElectionReplyProto.parser());
         return StartLeaderElectionReplyProto.getDefaultInstance();
     }
 

@@ -63,6 +63,7 @@ class SoleMemberTest {
                 TUNING,
                 new Semaphore(1),
                 Counter.builder().name("snapshots").build());
-        return new ReplicaParts(link, files, gate, snapshotter, ForkJoinPool.commonPool(), new AppenderThread(), new Semaphore(1));
+        return new ReplicaParts(
+                link, files, gate, snapshotter, ForkJoinPool.commonPool(), new AppenderThread(), new Semaphore(1));
     }
 }
