@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.placement.Placements;
 import hushcount.env.Clock;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -21,10 +22,12 @@ import java.time.Instant;
  *   <li>{@link Hold#UNBEGUN} then ends with {@code begin} or {@code abandon-day}.
  * </ol>
  */
-public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authority, Clock machine) {
+public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authority, Clock machine, int processors) {
     /** @param nowMillis the time that most of the nodes' clocks have reached, or that of the test clock */
     ControllerState create(long nowMillis) {
-        ControllerState created = Calendar.create(genesis, nowMillis);
+        // This node stands for all. A cluster on the test clock is the same on any machine, so that trials repeat.
+        int leads = genesis.onTestClock() ? 1 : Placements.firstLeads(genesis.nodes().size(), processors);
+        ControllerState created = Calendar.create(genesis, nowMillis, leads);
         Instant realNow = Instant.ofEpochMilli(genesis.onTestClock() ? machine.currentTimeMillis() : nowMillis);
         return permit.isValidAt(realNow) ? created : inDoubt(created);
     }

@@ -130,7 +130,7 @@ public final class Services implements AutoCloseable {
             ledger.watchCounters(counter::behindFor);
             controller = running.keep(new ControllerService(
                     env,
-                    new Founding(genesis, permit, authority, env),
+                    new Founding(genesis, permit, authority, env, env.processors()),
                     peers,
                     raft,
                     new ControllerCopies(directory, link::current),

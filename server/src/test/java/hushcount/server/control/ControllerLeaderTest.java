@@ -330,7 +330,7 @@ class ControllerLeaderTest implements Peers {
         leadership = new ControllerLeader(
                 env,
                 new ControllerLeader.Office(
-                        new Founding(genesis, null, null, null),
+                        new Founding(genesis, null, null, null, 1),
                         this,
                         replica,
                         replica.machine,

@@ -96,7 +96,7 @@ class ControllerServiceTest {
         rosters.askAround(List.of());
         return new ControllerService(
                 Environment.SYSTEM,
-                new Founding(config.genesis(), null, null, null),
+                new Founding(config.genesis(), null, null, null, 1),
                 peers,
                 new Host(replica),
                 new ControllerCopies(new NodeDirectory(directory), () -> null),

@@ -100,6 +100,22 @@ class FoundingTest {
     }
 
     @Test
+    void aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay() throws IOException {
+        assertThat(firstLedgers(3, null)).containsExactly(9, 9);
+        assertThat(firstLedgers(5, null)).containsExactly(10, 10);
+        assertThat(firstLedgers(7, null)).containsExactly(7, 7);
+        assertThat(firstLedgers(3, NOW)).as("on the test clock").containsExactly(3, 3);
+    }
+
+    private List<Integer> firstLedgers(int nodes, Long testClock) throws IOException {
+        var machines = new PaperCluster(nodes, 0).state.topology().roster().nodes();
+        Genesis of = Genesis.create(machines, Settings.DEFAULT, genesis.tokens(), testClock);
+        var created = from(original, of, Environment.SYSTEM).create(NOW);
+        var abandoned = Calendar.abandon(created, Minutes.day(Minutes.of(NOW)), machines);
+        return List.of(created.topology().ledgers().size(), abandoned.topology().ledgers().size());
+    }
+
+    @Test
     void aCopyPlansNoDayAndCallsNoMinuteUnpublished() throws IOException {
         startFromCopy();
         cluster.freeze(NOW);
@@ -164,7 +180,7 @@ class FoundingTest {
     }
 
     private Founding from(NodeDirectory folder, Genesis of, Clock machine) throws IOException {
-        return new Founding(of, new FoundingPermit(folder), authority.getPublic(), machine);
+        return new Founding(of, new FoundingPermit(folder), authority.getPublic(), machine, 32);
     }
 
     private static long weekLater() {

@@ -24,6 +24,12 @@ public final class Placements {
     /** A lone node has two, so that it can judge on two cores. */
     private static final int FEWEST_LEDGERS = 2;
 
+    private static final int PROCESSORS_A_FIRST_LEAD = 8;
+    private static final int MOST_FIRST_LEADS = 3;
+
+    /** With so many, one producer's batches in flight hold half a second of a very large stream. */
+    private static final int ENOUGH_LEDGERS = 12;
+
     private Placements() {}
 
     static int controllerSize(int nodes) {
@@ -36,9 +42,21 @@ public final class Placements {
         return CellPlanner.arrange(new Roster(1, nodes, controller), List.of(), genesis.settings());
     }
 
-    /** One for each node to lead, since Raft's work follows the number of groups. */
-    public static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int firstId) {
-        List<Placement> placements = spread(roster, nodes, Math.max(FEWEST_LEDGERS, nodes.size()));
+    /**
+     * How many ledger shards each node leads at first. One is cheapest, since Raft's work follows the number of groups. But a shard
+     * judges on one thread, and takes one batch at a time from each producer, so a few large machines would stay mostly idle.
+     */
+    public static int firstLeads(int nodes, int processors) {
+        return Math.clamp(processors / PROCESSORS_A_FIRST_LEAD, 1, mostFirstLeads(nodes));
+    }
+
+    public static int mostFirstLeads(int nodes) {
+        return Math.clamp(ENOUGH_LEDGERS / nodes, 1, MOST_FIRST_LEADS);
+    }
+
+    /** So many for each node to lead. */
+    public static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int leads, int firstId) {
+        List<Placement> placements = spread(roster, nodes, Math.max(FEWEST_LEDGERS, leads * nodes.size()));
         List<HashRange> ranges = HashRange.ALL.split(placements.size());
         return IntStream.range(0, ranges.size())
                 .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))

@@ -40,10 +40,15 @@ public final class Calendar {
     private Calendar() {}
 
     public static ControllerState create(Genesis genesis, long nowMillis) {
+        return create(genesis, nowMillis, 1);
+    }
+
+    /** With so many ledger shards for each node to lead. */
+    public static ControllerState create(Genesis genesis, long nowMillis, int leads) {
         int minute = Minutes.of(nowMillis);
         Roster roster = Placements.firstRoster(genesis).with(Level.at(Program.LEVELS.newest()));
         List<NodeAddress> holders = roster.withoutSpared(genesis.nodes());
-        List<LedgerShard> ledgers = Placements.ledgers(roster, holders, 1);
+        List<LedgerShard> ledgers = Placements.ledgers(roster, holders, leads, 1);
         Topology topology = new Topology(
                 1,
                 roster,
@@ -269,8 +274,10 @@ public final class Calendar {
         // Ids from a history that was rolled back must not come again, even if it abandoned the same day.
         int rollbacks = (int) (state.version() >>> Integer.SIZE);
         int firstId = Math.max(state.policy().nextLedgerId(), (day + 1) * 10_000 + rollbacks % 10 * 1000);
-        List<LedgerShard> ledgers = Placements.ledgers(state.topology().roster(), usable, firstId);
         Topology old = state.topology();
+        int leads = Math.clamp(
+                old.origin().shards().size() / old.roster().nodes().size(), 1, Placements.mostFirstLeads(usable.size()));
+        List<LedgerShard> ledgers = Placements.ledgers(old.roster(), usable, leads, firstId);
         Progress progress = state.progress();
         Schedule days = state.schedule()
                 .withPast(
