@@ -1,9 +1,9 @@
 package hushcount.server.control;
 
-import hushcount.server.control.placement.Placements;
 import hushcount.env.Clock;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
+import hushcount.server.control.placement.Placements;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.witness.FoundingPermit;
@@ -26,7 +26,9 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
     /** @param nowMillis the time that most of the nodes' clocks have reached, or that of the test clock */
     ControllerState create(long nowMillis) {
         // This node stands for all. A cluster on the test clock is the same on any machine, so that trials repeat.
-        int leads = genesis.onTestClock() ? 1 : Placements.firstLeads(genesis.nodes().size(), processors);
+        int leads = genesis.onTestClock()
+                ? 1
+                : Placements.firstLeads(genesis.nodes().size(), processors);
         ControllerState created = Calendar.create(genesis, nowMillis, leads);
         Instant realNow = Instant.ofEpochMilli(genesis.onTestClock() ? machine.currentTimeMillis() : nowMillis);
         return permit.isValidAt(realNow) ? created : inDoubt(created);

@@ -112,7 +112,9 @@ class FoundingTest {
         Genesis of = Genesis.create(machines, Settings.DEFAULT, genesis.tokens(), testClock);
         var created = from(original, of, Environment.SYSTEM).create(NOW);
         var abandoned = Calendar.abandon(created, Minutes.day(Minutes.of(NOW)), machines);
-        return List.of(created.topology().ledgers().size(), abandoned.topology().ledgers().size());
+        return List.of(
+                created.topology().ledgers().size(),
+                abandoned.topology().ledgers().size());
     }
 
     @Test

@@ -276,7 +276,9 @@ public final class Calendar {
         int firstId = Math.max(state.policy().nextLedgerId(), (day + 1) * 10_000 + rollbacks % 10 * 1000);
         Topology old = state.topology();
         int leads = Math.clamp(
-                old.origin().shards().size() / old.roster().nodes().size(), 1, Placements.mostFirstLeads(usable.size()));
+                old.origin().shards().size() / old.roster().nodes().size(),
+                1,
+                Placements.mostFirstLeads(usable.size()));
         List<LedgerShard> ledgers = Placements.ledgers(old.roster(), usable, leads, firstId);
         Progress progress = state.progress();
         Schedule days = state.schedule()
