@@ -1,5 +1,6 @@
 package hushcount.bench.counter;
 
+import hushcount.server.counter.journal.Journal;
 import hushcount.bench.StandInController;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
@@ -83,7 +84,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                 copier,
                 DiskGuard.none(),
                 _ -> Optional.empty(),
-                metrics);
+                Journal.USUAL_LEAST_BYTES, metrics);
     }
 
     CounterService service() {

@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.OpenArchives;
@@ -33,6 +34,7 @@ final class Copies implements AutoCloseable {
     private final KeyHasher hasher;
     private final ShardCopy.KnownKeySource knownKeys;
     private final Pages pages;
+ private final Journal journal;
     private final OpenArchives openArchives = new OpenArchives();
     private final Map<Integer, ShardCopy> byShard = new ConcurrentSkipListMap<>();
 
@@ -45,11 +47,12 @@ final class Copies implements AutoCloseable {
     private final Map<Integer, ShardDirectory> toHandOver = new HashMap<>();
     private boolean closed;
 
-    Copies(Environment env, Path root, String self, KeyHasher hasher, ShardCopy.KnownKeySource knownKeys) {
+    Copies(Environment env, Path root, Journal journal, String self, KeyHasher hasher, ShardCopy.KnownKeySource knownKeys) {
         this.knownKeys = knownKeys;
         this.env = env;
         restoring = new Semaphore(env.processors());
         this.root = root;
+ this.journal = journal;
         this.self = self;
         this.hasher = hasher;
         this.pages = new Pages(root, env.memoryBytes());
@@ -85,7 +88,7 @@ final class Copies implements AutoCloseable {
                 byShard.put(
                         shard,
                         new ShardCopy(
-                                new ShardStore(shard, directory(shard), hasher, pages, openArchives, restoring),
+                                new ShardStore(shard, directory(shard), hasher, pages, journal, openArchives, restoring),
                                 knownKeys));
             }
         }

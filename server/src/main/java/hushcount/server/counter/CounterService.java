@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -42,7 +43,8 @@ public final class CounterService implements AutoCloseable {
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
 
     private final ClusterView views;
-    private final Copies copies;
+    private final Journal journal;
+ private final Copies copies;
     private final Driver driver;
     private final Checkpointer checkpointer;
     private final ArchiveMaintenance maintenance;
@@ -51,7 +53,8 @@ public final class CounterService implements AutoCloseable {
     private final Backups backups;
     private final Worker handing;
 
-    public CounterService(
+    /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
+ public CounterService(
             Environment env,
             Genesis genesis,
             Path directory,
@@ -61,13 +64,13 @@ public final class CounterService implements AutoCloseable {
             FileCopier copier,
             DiskGuard disk,
             LocalFiles files,
-            PrometheusRegistry metrics) {
-        KeyHasher hasher = new KeyHasher(genesis.countKey());
+            int leastJournalBytes, PrometheusRegistry metrics) { KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        copies = new Copies(env, directory, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
+        journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
+ copies = new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
-        checkpointer = new Checkpointer(env, copies, views, driver::wake);
+        checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);
         server = new ReadServer(
                 env, peers, views, hasher, files, shard -> copies.get(shard).map(ShardCopy::store));
@@ -170,6 +173,7 @@ public final class CounterService implements AutoCloseable {
         handing.close();
         server.close();
         copies.close();
+ journal.close();
     }
 
     private Duration handOver(Handover handover) throws IOException {

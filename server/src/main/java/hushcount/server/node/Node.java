@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.http.HttpApi;
@@ -81,7 +82,7 @@ public final class Node implements AutoCloseable {
                 peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
-                LedgerLimits.DEFAULT,
+                LedgerLimits.DEFAULT, Journal.USUAL_LEAST_BYTES,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));

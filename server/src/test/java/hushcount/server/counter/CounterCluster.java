@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.server.counter.journal.Journal;
 import static hushcount.fixtures.Eventually.await;
 
 import hushcount.env.Environment;
@@ -61,7 +62,10 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     final MemoryNetwork network = new MemoryNetwork();
     final Set<String> withinReserve = ConcurrentHashMap.newKeySet();
 
-    private final Path root;
+    /** For the nodes that start from now on. */
+ int leastJournalBytes = Journal.USUAL_LEAST_BYTES;
+
+ private final Path root;
     private final Random random;
     private final Map<Integer, Reference> references = new TreeMap<>();
     private final Map<Integer, Day> days = new TreeMap<>();
@@ -109,7 +113,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 copier,
                 new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
-                new PrometheusRegistry());
+                leastJournalBytes, new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }
 

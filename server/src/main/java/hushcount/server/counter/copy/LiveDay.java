@@ -1,5 +1,8 @@
 package hushcount.server.counter.copy;
 
+import java.util.OptionalInt;
+import hushcount.server.counter.journal.Journal;
+import hushcount.server.counter.journal.ClosedMinute;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Checkpoint;
@@ -31,7 +34,11 @@ final class LiveDay implements AutoCloseable {
     /** Each merge is tried once, so that a full disk is not written to again and again. */
     private volatile int lastMergeMinute;
 
-    LiveDay(DayTally tally, DayLog log) {
+    /** The last minute that the journal has made durable. */
+    private volatile int journaledMinute;
+
+    LiveDay(Journal journal, DayTally tally, DayLog log) {
+ tally.journalIn(journal::begin);
         this.tally = tally;
         this.log = log;
     }
@@ -104,13 +111,46 @@ final class LiveDay implements AutoCloseable {
     }
 
     boolean hasUnsavedRelease(View view) {
-        return releasedMinute(view) > get(DayTally::savedMinute);
+        return Math.max(releasedMinute(view), journaledMinute) > get(DayTally::savedMinute);
     }
 
-    /** Saves the closed minutes that are agreed, unless they differ from the release. One thread at a time. */
+    /** The last minute that would survive a power cut. */
+    int durableMinute() {
+        return Math.max(journaledMinute, get(DayTally::savedMinute));
+    }
+
+    /** Whether a release waits, or may come to wait, for this day to reach the disk. */
+    boolean isAwaited(View view) {
+        return releasedMinute(view) > durableMinute();
+    }
+
+    /** The minute that is durable only by the journal, until the next {@link #save}. */
+    OptionalInt minuteOnlyInJournal() {
+        int journaled = journaledMinute;
+        return journaled > get(DayTally::savedMinute) ? OptionalInt.of(journaled) : OptionalInt.empty();
+    }
+
+    /** Empty unless that minute is agreed, and is all that the log lacks. */
+    Optional<ClosedMinute> toJournal(View view, int minute) {
+        if (releasedMinute(view) != minute || compare(view) == Match.DIFFERENT || !log.isInPlace()) {
+            return Optional.empty();
+        }
+        long savedKeys = DayContents.fingerprintOfKeys(saved());
+        return get(_ -> tally.savedMinute() == minute - 1 ? Optional.of(tally.firstUnsaved(savedKeys)) : Optional.empty());
+    }
+
+    void journaled(int minute) {
+        journaledMinute = minute;
+    }
+
+    /**
+     * Saves the closed minutes that are agreed, unless they differ from the release. A journaled minute was reported as durable, so
+     * it is saved whatever the view says by now. One thread at a time.
+     */
     void save(View view) throws IOException {
-        int through = releasedMinute(view);
-        while (through > get(DayTally::savedMinute) && compare(view) != Match.DIFFERENT) {
+        int released = releasedMinute(view);
+        int through = Math.max(journaledMinute, compare(view) == Match.DIFFERENT ? 0 : released);
+        while (through > get(DayTally::savedMinute)) {
             Checkpoint checkpoint = get(_ -> tally.checkpoint(through));
             DayContents contents = log.append(checkpoint);
             change(_ -> tally.saved(contents));

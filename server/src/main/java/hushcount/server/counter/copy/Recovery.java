@@ -82,7 +82,8 @@ final class Recovery {
         store.save(view);
         NavigableSet<Integer> days = store.directory.logs();
         store.liveDays().forEach(day -> days.add(day.identity().day()));
-        Optional<Commit> newest = Optional.empty();
+        days.addAll(store.journal.inheritedDays());
+ Optional<Commit> newest = Optional.empty();
         for (int day : days.tailSet(view.schedule().firstStoredDay())) {
             if (store.archivedDays().contains(day) && store.live(day) == null) {
                 // A crash came between making the archive and deleting the log.

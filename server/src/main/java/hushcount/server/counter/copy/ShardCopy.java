@@ -250,10 +250,10 @@ public final class ShardCopy {
                 : Minutes.firstOf(counting.identity().day());
     }
 
-    private int durableMinute() {
-        int durable = counting == null ? closedMinute() : counting.get(DayTally::savedMinute);
+    public synchronized int durableMinute() {
+        int durable = counting == null ? closedMinute() : counting.durableMinute();
         for (LiveDay day : store.liveDays()) {
-            int saved = day.get(DayTally::savedMinute);
+            int saved = day.durableMinute();
             if (day.identity().origin() == origin.firstMinute() && saved < day.get(DayTally::closedMinute)) {
                 durable = Math.min(durable, saved);
             }

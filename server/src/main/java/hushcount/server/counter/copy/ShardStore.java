@@ -1,5 +1,8 @@
 package hushcount.server.counter.copy;
 
+import java.util.function.IntPredicate;
+import hushcount.server.counter.file.Checkpoint;
+import hushcount.server.counter.journal.Journal;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Archive;
@@ -54,6 +57,7 @@ public final class ShardStore implements AutoCloseable {
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
+ final Journal journal;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
     private final NavigableSet<Integer> archived = new ConcurrentSkipListSet<>();
@@ -71,13 +75,14 @@ public final class ShardStore implements AutoCloseable {
     private record End(int minute, long digest) {}
 
     public ShardStore(
-            int shard, Path root, KeyHasher hasher, Pages pages, OpenArchives openArchives, Semaphore restoring)
+            int shard, Path root, KeyHasher hasher, Pages pages, Journal journal, OpenArchives openArchives, Semaphore restoring)
             throws IOException {
         this.restoring = restoring;
         this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
+ this.journal = journal;
         this.openArchives = openArchives;
         directory.deleteScratch();
         unusedLogs = new UnusedLogs(directory);
@@ -172,8 +177,21 @@ public final class ShardStore implements AutoCloseable {
         }
     }
 
-    public boolean hasUnsavedRelease(View view) {
-        return live.values().stream().anyMatch(day -> day.hasUnsavedRelease(view));
+    /** Whether a release waits, or may come to wait, for this copy's disk. */
+    public boolean isAwaited(View view) {
+        return live.values().stream().anyMatch(day -> day.isAwaited(view));
+    }
+
+    /** Whether a minute is durable only by the journal, until the next {@link #save}. */
+    public boolean restsOnJournal() {
+        return restsOnJournal(_ -> true);
+    }
+
+    public boolean restsOnJournal(IntPredicate ofMinute) {
+        return live.values().stream()
+                .filter(day -> !isDamaged(day.identity().day()))
+                .flatMapToInt(day -> day.minuteOnlyInJournal().stream())
+                .anyMatch(ofMinute);
     }
 
     public long unsavedBytes() {
@@ -332,7 +350,7 @@ public final class ShardStore implements AutoCloseable {
     LiveDay begin(Plan plan, int origin, int firstMinute, byte[] position) {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
-        LiveDay begun = new LiveDay(
+        LiveDay begun = new LiveDay(journal, 
                 new DayTally(identity, plan, hasher, pages, firstMinute, position), new DayLog(directory.log(day)));
         live.put(day, begun);
         return begun;
@@ -348,19 +366,20 @@ public final class ShardStore implements AutoCloseable {
         DayLog log = new DayLog(directory.log(day));
         LiveDay loaded = null;
         try {
-            log.recover();
-            DayContents contents = log.contents();
+ recoverIfPresent(log);
+ DayContents contents = log.contents();
             if (contents != null && unusedLogs.spareUnreadEnd(requireOwn(contents, day), view)) {
                 log.close();
                 log = new DayLog(directory.log(day));
                 log.recover();
                 contents = log.contents();
             }
+            contents = addJournaledMinute(log, day);
             if (contents == null) {
                 return Optional.empty();
             }
             Optional<Plan> plan = planOf(view, contents.commit().identity());
-            loaded = plan.isPresent() ? new LiveDay(restore(contents, plan.get()), log) : null;
+            loaded = plan.isPresent() ? new LiveDay(journal, restore(contents, plan.get()), log) : null;
             if (loaded != null) {
                 unusedLogs.deleteIfReplaced(loaded, view);
             }
@@ -376,6 +395,26 @@ public final class ShardStore implements AutoCloseable {
                 log.close();
             }
         }
+    }
+
+    private static void recoverIfPresent(DayLog log) throws IOException {
+        try {
+            log.recover();
+        } catch (NoSuchFileException nothingSaved) {
+            // The journal may still have the day's first minute.
+        }
+    }
+
+    /** Writes the checkpoint that an earlier process had only journaled, if there is one. Returns the log's contents. */
+    private @Nullable DayContents addJournaledMinute(DayLog log, int day) throws IOException {
+        Optional<Checkpoint> journaled = journal.checkpointAfter(shard, day, log.contents());
+        if (journaled.isEmpty()) {
+            return log.contents();
+        }
+        if (log.contents() == null) {
+            unusedLogs.makeWay(day);
+        }
+        return log.append(journaled.get());
     }
 
     private DayTally restore(DayContents contents, Plan plan) {
@@ -397,11 +436,11 @@ public final class ShardStore implements AutoCloseable {
     /** Puts in place, to be loaded, the newest of its own unused logs that is sound by now and reaches past a minute. */
     synchronized boolean takeBackNewest(View view, int pastMinute) throws IOException {
         for (int day : unusedLogs.days().reversed()) {
-            if (takeBack(view, day, pastMinute)) {
-                return true;
-            }
-        }
-        return false;
+            if (takeBack(view, day, pastMinute)) { return true; } }
+        // A journal that could not be read at the last load may be sound by now too.
+        return live.values().stream()
+                .flatMap(day -> journal.checkpointAfter(shard, day.identity().day(), day.saved()).stream())
+                .anyMatch(journaled -> journaled.commit().lastSinceEpoch() > pastMinute);
     }
 
     synchronized boolean takeBack(View view, int day, int pastMinute) throws IOException {

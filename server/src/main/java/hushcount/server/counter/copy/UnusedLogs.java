@@ -30,11 +30,16 @@ final class UnusedLogs {
     /** Saves a day, without harm to a log that it was not loaded from. */
     void save(LiveDay day, View view) throws IOException {
         int number = day.identity().day();
-        if (day.saved() == null && day.hasUnsavedRelease(view) && mayHoldLog(number)) {
-            setAside(number);
-        }
+        if (day.saved() == null && day.hasUnsavedRelease(view)) { makeWay(number); }
         day.save(view);
         deleteIfReplaced(day, view);
+    }
+
+    /** To be called before a day's first checkpoint, which replaces any file in its place. */
+    void makeWay(int day) throws IOException {
+        if (mayHoldLog(day)) {
+            setAside(day);
+        }
     }
 
     /** Deletes the log that was set aside once the day's own holds all that is published. */

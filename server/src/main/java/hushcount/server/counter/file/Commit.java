@@ -39,7 +39,7 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
                 .withRises(rises);
     }
 
-    Section toSection() {
+    public Section toSection() {
         ByteWriter out = new ByteWriter();
         out.writeInt(identity.shard()).writeInt(identity.day()).writeInt(identity.origin());
         out.writeLong(identity.fingerprint()).writeInt(keyCount).writeBytes(position);
@@ -48,7 +48,7 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
         return Section.of(Kind.COMMIT, first(), last, out);
     }
 
-    static Commit read(Section section) {
+    public static Commit read(Section section) {
         ByteReader in = new ByteReader(section.bytes());
         Identity identity = new Identity(in.readInt(), in.readInt(), in.readInt(), in.readLong());
         int keyCount = in.readInt();

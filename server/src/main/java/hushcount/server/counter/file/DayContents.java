@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param commit the last one, with the stamps of all
  */
 public record DayContents(MemorySegment file, List<Section> sections, Commit commit) {
-    /** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
+    private static final long FINGERPRINT_MIXER = 0x9e37_79b9_7f4a_7c15L;
+
+/** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
     static Optional<DayContents> scan(MemorySegment file, boolean mayBeTorn) {
         List<Section> all = SectionHeader.walk(file, 0);
         dropAfterLastCommit(all);
@@ -55,6 +57,20 @@ public record DayContents(MemorySegment file, List<Section> sections, Commit com
 
     public List<Section> sections(Kind kind) {
         return sections.stream().filter(section -> section.kind() == kind).toList();
+    }
+
+    /** Tells apart logs that give their keys other ordinals, as those of two copies do. A log that is null has its own. */
+    public static long fingerprintOfKeys(@Nullable DayContents log) {
+        if (log == null) {
+            return 0;
+        }
+        long fingerprint = 1;
+        for (Section section : log.sections) {
+            if (section.kind() == Kind.KEYS && section.content().byteSize() > 0) {
+                fingerprint = fingerprint * FINGERPRINT_MIXER + section.checksum();
+            }
+        }
+        return fingerprint;
     }
 
     /** Only an archive has one. */

@@ -87,6 +87,16 @@ public final class DayLog implements AutoCloseable {
         return append(checkpoint, commit.stamps().size() == 1 ? commit.last() - 1 : commit.last());
     }
 
+    /** False if the file was removed or cut short. */
+    public boolean isInPlace() {
+        DayContents saved = contents;
+        try {
+            return saved == null || Files.size(path) >= saved.file().byteSize();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Whether the last checkpoint has completed a span, and left it in several runs. */
     public boolean hasRunsToMerge() {
         DayContents saved = contents;

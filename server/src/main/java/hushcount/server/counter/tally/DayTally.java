@@ -1,5 +1,9 @@
 package hushcount.server.counter.tally;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import hushcount.server.counter.journal.ClosedMinute;
+import hushcount.server.counter.journal.Trail;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Rise;
@@ -65,9 +69,16 @@ public final class DayTally implements AutoCloseable {
     private long unsavedBytes;
     private boolean freed;
     private Salting salting = Salting.NONE;
+    private IntFunction<Trail> journal = _ -> Trail.none();
+
+    /** The open minute's, from its first rows on. */
+    private @Nullable Trail trail;
+
+    /** The keys of closed minutes, and those whose ids that trail has. */
+    private int journaledKeyCount;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Unsaved(List<Section> sections, int keyCount, byte[] position) {
+    private record Unsaved(List<Section> sections, int keyCount, byte[] position, Trail trail) {
         long bytes() {
             long bytes = position.length;
             for (Section section : sections) {
@@ -129,6 +140,7 @@ public final class DayTally implements AutoCloseable {
         }
         commit.stamps().toArray(tally.stamps);
         tally.stampCount = commit.stamps().size();
+ tally.journaledKeyCount = commit.keyCount();
         tally.readFrom(log, tally.keys.index());
         return tally;
     }
@@ -166,7 +178,8 @@ public final class DayTally implements AutoCloseable {
             writeRun();
             slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
             open.expectSeed(salting.seedOf(midnight + open.minute()));
-            open.add(slices);
+            open.add(slices, trail());
+ journalNewKeys();
         }
     }
 
@@ -189,6 +202,11 @@ public final class DayTally implements AutoCloseable {
         salting = newest;
     }
 
+    /** Has each minute's rows go to a trail too. It must come before any rows. */
+    public void journalIn(IntFunction<Trail> trailOfMinute) {
+        journal = trailOfMinute;
+    }
+
     /** The last closed minute before any that was closed under another seed than these. */
     public int lastMinuteUnder(Salting present) {
         int last = savedMinute();
@@ -207,7 +225,8 @@ public final class DayTally implements AutoCloseable {
             return false;
         }
         writeRun();
-        byte[] position = streams.position();
+        Trail ofMinute = trail();
+ byte[] position = streams.position();
         seeds[minute] = salting.seedOf(midnight + minute);
         rowSums[minute] += seeds[minute];
         open.addSeed(seeds[minute]);
@@ -229,7 +248,9 @@ public final class DayTally implements AutoCloseable {
         stamps[count] = Digests.stamp(hasher, identity, previous, minute, heads, changes.content(), changes.seed());
         // Last, so that whoever sees the stamp sees the minute's history.
         stampCount = count + 1;
-        unsaved.add(new Unsaved(added, keyCount(), position));
+        journalNewKeys();
+ unsaved.add(new Unsaved(added, keyCount(), position, ofMinute));
+ trail = null;
         unsavedBytes += unsaved.getLast().bytes();
         streams.openNextMinute();
         return true;
@@ -287,13 +308,14 @@ public final class DayTally implements AutoCloseable {
                 .toList();
         return new Checkpoint(
                 Section.of(Kind.KEYS, from - midnight, through - midnight, keys.ids(savedKeyCount, last.keyCount())),
-                sections,
-                new Commit(
-                        identity,
-                        through - midnight,
-                        last.keyCount(),
-                        stamps(from, through + 1 - from),
-                        last.position()));
+                sections, commitThrough(through));
+    }
+
+    /** What the journal lacks of the first minute that is closed and not saved. */
+    public ClosedMinute firstUnsaved(long savedKeys) {
+        Unsaved first = unsaved.getFirst();
+        List<Section> listings = first.sections().stream().filter(section -> section.kind() != Kind.RUN).toList();
+        return new ClosedMinute(first.trail(), listings, commitThrough(savedMinute() + 1), savedKeys);
     }
 
     /** The log now ends with the newest checkpoint, whose minutes are read from it from here on. */
@@ -332,8 +354,8 @@ public final class DayTally implements AutoCloseable {
         if (unwritten != null && !freed) {
             List<Section> run = takeRun(unwritten);
             Unsaved last = unsaved.removeLast();
-            unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position()));
-            unsavedBytes += unsaved.getLast().bytes() - last.bytes();
+            unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position(), last.trail()));
+ unsavedBytes += unsaved.getLast().bytes() - last.bytes();
             history = new History(plan, history.salts(), history.keys(), joined(history.sections(), run), null);
         }
     }
@@ -368,6 +390,26 @@ public final class DayTally implements AutoCloseable {
         sections.addAll(log.sections(Kind.LISTINGS));
         unsaved.forEach(minute -> sections.addAll(minute.sections()));
         history = new History(plan, history.salts(), index, sections, history.newest());
+    }
+
+    private Commit commitThrough(int minute) {
+        Unsaved last = unsavedAt(minute);
+        List<MinuteStamp> added = stamps(savedMinute() + 1, minute - savedMinute());
+        return new Commit(identity, minute - midnight, last.keyCount(), added, last.position());
+    }
+
+    private Trail trail() {
+        if (trail == null) {
+            trail = journal.apply(midnight + open.minute());
+        }
+        return trail;
+    }
+
+    private void journalNewKeys() {
+        if (trail().isRecording() && keyCount() > journaledKeyCount) {
+            trail().addIds(keys.ids(journaledKeyCount, keyCount()));
+        }
+        journaledKeyCount = keyCount();
     }
 
     private Unsaved unsavedAt(int minute) {

@@ -145,7 +145,7 @@ final class Entries {
     /** The {@link KeyId}s of a range of ordinals. */
     ByteWriter ids(int from, int to) {
         ByteWriter out = new ByteWriter(Math.multiplyExact(to - from, KeyId.BYTES));
-        long[] words = new long[Pages.BYTES / Long.BYTES];
+        long[] words = new long[2 * Math.min(to - from, Records.leftInPage(0))];
         for (int first = from; first < to; ) {
             int count = Math.min(to - first, Records.leftInPage(first));
             MemorySegment.copy(ALL, JAVA_LONG_UNALIGNED, at(first), words, 0, 2 * count);

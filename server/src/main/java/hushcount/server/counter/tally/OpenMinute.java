@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.counter.journal.Trail;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
@@ -104,7 +105,7 @@ final class OpenMinute {
         expect(salts.then(minute, drawn));
     }
 
-    void add(List<Slice> slices) {
+    void add(List<Slice> slices, Trail trail) {
         candidates.renew(minute);
         prepareKnownKeys();
         RowBatch rows = ROWS.get();
@@ -115,13 +116,11 @@ final class OpenMinute {
                 factor = Math.max(factor, TagRow.factorOf(slice));
                 continue;
             }
-            for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {
-                count(rows);
+            for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) { count(rows, trail);
             }
         }
-        if (rows.keys.size > 0) {
-            count(rows);
-        }
+        if (rows.keys.size > 0) { count(rows, trail); }
+ trail.endRows();
         candidates.setNewBars();
     }
 
@@ -193,12 +192,12 @@ final class OpenMinute {
         }
     }
 
-    private void count(RowBatch rows) {
+    private void count(RowBatch rows, Trail trail) {
         rows.hash(hasher);
         keys.internTags(rows.keys);
         for (int next = counts.addPlainRows(rows.keys, rows.deltas, lowestFloor, highestFloor) - 1; next >= 0; next--) {
-            addRow(rows, rows.keys.left[next]);
-        }
+            addRow(rows, rows.keys.left[next]); }
+ trail.addRows(rows.keys.ordinals, rows.deltas, rows.keys.size);
         rows.clear();
     }
 
@@ -206,6 +205,7 @@ final class OpenMinute {
         int tag = rows.keys.tags[i];
         long fingerprint = rows.keys.fingerprints[i];
         int ordinal = keys.intern(tag, fingerprint);
+ rows.keys.ordinals[i] = ordinal;
         long before = counts.add(ordinal, tag, fingerprint, rows.deltas[i]);
         long floor = plan.calibration().floor(KeyCodec.keyIndex(rows.bytes, rows.offsets[i]));
         if (before < floor && before + rows.deltas[i] >= floor) {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.counter.journal.Trail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapChooser;
@@ -30,7 +31,7 @@ class RisingNoiseTest {
             for (int[] factorsOfLedgers : new int[][] {{1, 1, 1}, {1, 8, 1}, {8, 8, 1}, {250, 8, 1}, {1, 1, 1}}) {
                 open.add(IntStream.of(factorsOfLedgers)
                         .mapToObj(RisingNoiseTest::seal)
-                        .toList());
+                        .toList(), Trail.none());
                 var _ = open.close(section -> section);
             }
             assertThat(open.salts().rises()).containsExactly(new Rise(1, 8), new Rise(3, 250));
