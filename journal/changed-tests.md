@@ -516,3 +516,10 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `ModelLedger` | A listener becomes heavy by plays, as in the product. |
 | `PeerCapacityTest` | A follower's backlog now slows the intake, where it stopped it. |
 | `PlacementReconcilerTest` | The cold copy's case asks `canRelieve`. |
+
+## With the counters' journal
+
+| Test | Change |
+|---|---|
+| `LedgerServiceTest.anExpiredDaysRowsLeaveTheSnapshot` | It waits for the trim before its last seal. On a busy machine the erasure's snapshot could take that seal while the rows were still there, and the test made no later one. |
+| `OutboxTest`, `FeedServerTest` | They call `vouch()` after `linkInto`, which no longer waits for the disk. |

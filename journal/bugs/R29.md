@@ -31,4 +31,4 @@ Fewer salts need a tag that outlives its leader. But the proof rests on a tag be
 **A third look** was on paper only, and changed nothing. With the same bits, work can be saved only by keeping it, and the sums above are the way to do that.
 They are as secret as the noise, would be derived again at every load, and do nothing for a look-up of an unplayed key, which must take as long as a played one's.
 
-**The fix** is to have few salts: [the controller draws the seed](../salts.md), and keeps it through any election. `SaltsUnderFaultsTest` fails without it. Days that 3.0.0 published keep their salts, and so their cost.
+**The fix** is to have few salts: [the controller draws the seed](../salts.md), and keeps it through any election. `SaltsUnderFaultsTest` fails without it, and `NoiseWorkUnderElectionsTest` counts the Gaussians of a value and a release with and without elections. Days that 3.0.0 published keep their salts, and so their cost.
