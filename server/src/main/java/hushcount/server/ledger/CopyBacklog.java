@@ -29,6 +29,11 @@ record CopyBacklog(long unappliedBytes, long unwrittenBytes, long overdueBytes, 
         return unwrittenBytes > Throttle.HIGHEST_PRESSURE * LIMIT_BYTES;
     }
 
+    /** Whether the checkpoints are further behind than the throttle lets them get, as on a follower that no majority needs. */
+    boolean hasOutrunUpkeep() {
+        return filesPressure() > Throttle.HIGHEST_PRESSURE + 0.25;
+    }
+
     /** In words for the operator. */
     String describe() {
         return "%s MiB of its log to apply, and %s MiB of effects to write or checkpoint"

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import java.util.concurrent.atomic.AtomicLong;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.EventBatch;
@@ -18,6 +19,8 @@ final class Intake {
     private final Lease lease;
     private final BiPredicate<Copy, EventBatch> hasRoom;
     private final LedgerMetrics metrics;
+    private final long mostUnansweredBytes;
+    private final AtomicLong unansweredBytes = new AtomicLong();
 
     /** @param hasRoom whether a shard's nodes have the memory, the disk and the time for a batch */
     Intake(
@@ -26,7 +29,8 @@ final class Intake {
             LedgerReplicas replicas,
             Lease lease,
             BiPredicate<Copy, EventBatch> hasRoom,
-            LedgerMetrics metrics) {
+            LedgerMetrics metrics, long mostUnansweredBytes) {
+ this.mostUnansweredBytes = mostUnansweredBytes;
         this.cluster = cluster;
         this.copies = copies;
         this.replicas = replicas;
@@ -37,12 +41,16 @@ final class Intake {
 
     CompletableFuture<byte[]> answer(byte[] request) {
         List<CompletableFuture<Ingest.Outcome>> outcomes;
-        try {
-            outcomes = Ingest.decodeRequest(request).stream().map(this::answer).toList();
+        boolean fitsHeap = unansweredBytes.get() < mostUnansweredBytes;
+ try { outcomes = Ingest.decodeRequest(request).stream().map(part -> answer(part, fitsHeap)).toList();
         } catch (MalformedException e) {
             return CompletableFuture.failedFuture(e);
         }
-        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+        // A part that waits keeps its whole request in the heap.
+ int bytes = request.length;
+ unansweredBytes.addAndGet(bytes);
+ return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+ .whenComplete((_, _) -> unansweredBytes.addAndGet(-bytes))
                 .thenApply(_ -> {
                     List<Ingest.Outcome> all = outcomes.stream()
                             .map(outcome -> withinLease(outcome.join()))
@@ -57,11 +65,11 @@ final class Intake {
         return outcome instanceof Ingest.Judged && !lease.holds() ? new Ingest.Busy() : outcome;
     }
 
-    private CompletableFuture<Ingest.Outcome> answer(Ingest.Part part) {
+    private CompletableFuture<Ingest.Outcome> answer(Ingest.Part part, boolean fitsHeap) {
         Copy copy = copies.get(part.shard());
         View view = cluster.current();
         if (copy != null) {
-            return copy.ingest(part.batch(), lease.holds() && copy.mayJudge(view) && hasRoom.test(copy, part.batch()));
+            return copy.ingest(part.batch(), fitsHeap && lease.holds() && copy.mayJudge(view) && hasRoom.test(copy, part.batch()));
         }
         boolean starting = view == null || replicas.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());

@@ -1,5 +1,8 @@
 package hushcount.server.ledger;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.atomic.AtomicInteger;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import java.util.concurrent.Executor;
@@ -14,6 +17,12 @@ final class JudgingThreads implements AutoCloseable {
 
     /** The entries that wait for any shard's judge, all of which are in the heap. */
     final AtomicLong queuedBytes = new AtomicLong();
+
+    /** The openings that no events wait for, queued or under way. Each keeps its shard's later effects in the heap. */
+    final AtomicInteger spareOpeningCount = new AtomicInteger();
+
+    /** Held for a step of any shard's file upkeep, so that the node needs the memory for only one checkpoint. */
+    final Lock upkeepTurn = new ReentrantLock(true);
 
     private final ExecutorService judges;
     private final ExecutorService lookUps;

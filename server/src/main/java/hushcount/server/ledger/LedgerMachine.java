@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.catalogue.FrozenCatalogues;
@@ -54,6 +56,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     /** Slots of this size open in about a tenth of a second. */
     private static final long SMALL_SHARD_BYTES = 16 << 20;
 
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
+
     /** What the machine needs of its node. None of these may wait for the machine. */
     interface Surroundings {
         /** Whether another node's snapshot of that size may be copied. Its room on the disk is kept until the copy has ended. */
@@ -70,6 +74,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
+
+        /** Whether the effects that the node's copies have yet to write take more than their share of the heap. */
+        boolean hasTooMuchUnwritten();
 
         FrozenCatalogues catalogues();
 
@@ -176,6 +183,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     /** About what the next snapshot will write. */
     long imageBytes() {
+        return unwrittenBytes();
+    }
+
+    /** The effects that are only in the heap. */
+    final long unwrittenBytes() {
         Loaded state = loaded;
         return state == null ? 0 : state.files.pendingBytes();
     }
@@ -251,7 +263,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 surroundings.listenersDropped(shard);
             } else if (failedAudit != null) {
                 return false;
-            } else if (kept < firstKeptDay.get() || !state.files.work()) {
+            } else if (kept < firstKeptDay.get() || !takeUpkeepStep(state)) {
                 Standing now = standing;
                 return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
@@ -271,6 +283,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     @Override
     public byte[] apply(long index, byte[] bytes) throws IOException {
+ workOffDebt(current());
         lock.lock();
         try {
             check();
@@ -490,6 +503,34 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
         surroundings.filesGrew();
+    }
+
+    private boolean takeUpkeepStep(Loaded state) throws IOException {
+        setting.threads.upkeepTurn.lock();
+        try {
+            return state.files.work();
+        } finally {
+            setting.threads.upkeepTurn.unlock();
+        }
+    }
+
+    /**
+     * Leaders slow down only for the followers that a majority needs. So a copy whose upkeep is far behind does that work before
+     * it applies more, and the entries wait in its log instead of its heap.
+     */
+    private void workOffDebt(Loaded state) {
+        try {
+            boolean mustWrite = state.files.pendingBytes() >= setting.limits.files().runBytes() / 4
+                    && surroundings.hasTooMuchUnwritten();
+            if (mustWrite) {
+                state.files.writePending();
+            }
+            if (backlog(0).hasOutrunUpkeep()) {
+                takeUpkeepStep(state);
+            }
+        } catch (IOException e) {
+            LOG.debug("Ledger {} leaves a failed step to its upkeep, which will meet the same failure", shard, e);
+        }
     }
 
     /** The rows go first, since a release waits for a seal. */

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
@@ -139,7 +140,7 @@ public final class LedgerService implements AutoCloseable {
                 leads::wake);
         sweeper = new OlderDaySweeper(env, raft, replicas, remembered, upgrade.forErasers(genesis));
         intake = new Intake(
-                cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
+                cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()), new HeapShares(env.maxHeapBytes()).requests());
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -383,7 +384,12 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
-        public void auditFailed(FailedAudit failure) {
+ public boolean hasTooMuchUnwritten() {
+   return machines.hasTooMuchUnwritten();
+ }
+
+ @Override
+ public void auditFailed(FailedAudit failure) {
             auditAlarm.raise(failure);
             cluster.reportSoon();
             auditAlarm.save();

@@ -1,5 +1,8 @@
 package hushcount.server.ledger;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
@@ -41,7 +44,8 @@ final class MachineUpkeep implements AutoCloseable {
     /** What was erased while no copy was open, as before the first view. Copies that open later are told. */
     private int firstDayWithoutCopies;
 
-    private int sweptDay;
+    private volatile @Nullable Thread upkeepThread;
+ private int sweptDay;
     private long sweptNanos;
 
     /** Starts at once. The collection is a live view. */
@@ -79,7 +83,8 @@ final class MachineUpkeep implements AutoCloseable {
 
     /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
     void divideMemory(NodeMemory memory, Predicate<Copy> isHeir, boolean isAtEase) {
-        boolean hasTime = isAtEase
+        rankUpkeep();
+ boolean hasTime = isAtEase
                 && copies.stream()
                         .noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
                                 || ((copy.replica.isLeader() || isHeir.test(copy))
@@ -99,11 +104,25 @@ final class MachineUpkeep implements AutoCloseable {
         }
     }
 
+    boolean hasTooMuchUnwritten() {
+        return copies.stream().mapToLong(copy -> copy.machine.unwrittenBytes()).sum()
+                > new HeapShares(env.maxHeapBytes()).unwrittenEffects();
+    }
+
     /** Close the machines first. */
     @Override
     public void close() {
         upkeep.close();
         threads.close();
+    }
+
+    /**
+     * On a saturated core the upkeep gets next to no time unless it ranks with the verdicts. Another thread must raise it too, since
+     * one checkpoint can then last for minutes.
+     */
+    private void rankUpkeep() {
+        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
+        Optional.ofNullable(upkeepThread).ifPresent((isBehind ? Urgency.VERDICT : Urgency.BULK)::giveTo);
     }
 
     private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean hasTime) {
@@ -143,9 +162,8 @@ final class MachineUpkeep implements AutoCloseable {
 
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
     private Duration tendFiles() throws IOException {
-        // On a saturated core it otherwise gets too small a share, and the debt would make a takeover slow.
-        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
-        (isBehind ? Urgency.VERDICT : Urgency.BULK).adopt();
+        upkeepThread = Thread.currentThread();
+ rankUpkeep();
         boolean mayBeMore = false;
         IOException failure = null;
         for (Copy copy : copies) {

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
@@ -24,8 +25,7 @@ import java.util.concurrent.Executor;
 
 /** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
 final class ShardJudge {
-    /** While a node's open slots are so far behind their logs, followers let theirs go, and so need not replay. */
-    private static final long MOST_QUEUED_BYTES = 48 << 20;
+    
 
     /** What it needs of its machine. */
     interface Owner {
@@ -45,7 +45,8 @@ final class ShardJudge {
     }
 
     private final Environment env;
-    private final int shard;
+    private final HeapShares heap;
+ private final int shard;
     private final Owner owner;
     private final JudgingThreads threads;
     private final Executor judge;
@@ -64,6 +65,7 @@ final class ShardJudge {
             Limits limits,
             Commit first) {
         this.env = env;
+ this.heap = new HeapShares(env.maxHeapBytes());
         this.shard = shard;
         this.owner = owner;
         this.threads = threads;
@@ -109,7 +111,7 @@ final class ShardJudge {
     void applied(JudgedEntry entry, int bytes, Commit commit) {
         threads.queuedBytes.addAndGet(bytes);
         post(() -> {
-            if (threads.queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
+            if (threads.queuedBytes.addAndGet(-bytes) > heap.entriesToReplay()) {
                 judging.coolDown();
             }
             judging.applied(entry, commit);
@@ -166,14 +168,20 @@ final class ShardJudge {
                 case AWAITED_OPENING -> threads.openings(true);
                 case SPARE_OPENING -> threads.openings(false);
             };
-            reader.execute(() -> {
-                task.run();
+            int spare = kind == Task.Kind.SPARE_OPENING ? 1 : 0;
+ threads.spareOpeningCount.addAndGet(spare);
+ reader.execute(() -> { task.run(); threads.spareOpeningCount.addAndGet(-spare);
                 post(task::finish);
             });
         }
 
         @Override
-        public void filesFailed(IOException cause) {
+ public long heapForSpareOpening() {
+   return heap.effectsForOpenings() / Math.max(1, threads.spareOpeningCount.get());
+ }
+
+ @Override
+ public void filesFailed(IOException cause) {
             fail(cause);
         }
 

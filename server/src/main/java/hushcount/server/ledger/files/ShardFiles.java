@@ -143,7 +143,7 @@ public final class ShardFiles implements AutoCloseable {
         try {
             List<StoredDay> present = presentDays();
             for (StoredDay day : present) {
-                if (deleteGarbage(day) || writeDueRun(day)) {
+                if (deleteGarbage(day) || writeDueRun(day, false)) {
                     return true;
                 }
             }
@@ -155,6 +155,13 @@ public final class ShardFiles implements AutoCloseable {
             return false;
         } finally {
             upkeep.unlock();
+        }
+    }
+
+    /** Writes the pending effects as runs, however short, which frees their heap. */
+    public void writePending() throws IOException {
+        for (StoredDay day : presentDays()) {
+            writeDueRun(day, true);
         }
     }
 
@@ -285,9 +292,9 @@ public final class ShardFiles implements AutoCloseable {
         return layout;
     }
 
-    private boolean writeDueRun(StoredDay day) throws IOException {
+    private boolean writeDueRun(StoredDay day, boolean evenIfShort) throws IOException {
         synchronized (this) {
-            if (day.pendingBytes() < day.layout().runBytes(limits)) {
+            if (!evenIfShort && day.pendingBytes() < day.layout().runBytes(limits)) {
                 return false;
             }
         }
@@ -295,7 +302,7 @@ public final class ShardFiles implements AutoCloseable {
         try {
             DayView view;
             synchronized (this) {
-                if (day.pendingBytes() == 0 || day.folder().day() < firstKeptDay) {
+                if (closed || day.pendingBytes() == 0 || day.folder().day() < firstKeptDay) {
                     return true;
                 }
                 day.closePieces();

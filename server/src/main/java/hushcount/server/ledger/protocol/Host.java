@@ -39,6 +39,11 @@ public interface Host {
     /** The bytes that open slots may take. A leader exceeds this only as far as it must to open one listener's slots. */
     long slotAllowance();
 
+    /** The bytes of effects that the node can keep for one opening that no events wait for. */
+    default long heapForSpareOpening() {
+        return Long.MAX_VALUE;
+    }
+
     /** Sets the minute in which a ledger of an older format counted each event's id, or else a negative number. */
     void findOlderIds(EventColumns events, int[] countedMinutes);
 

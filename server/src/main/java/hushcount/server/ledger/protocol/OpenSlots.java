@@ -143,7 +143,7 @@ final class OpenSlots {
         if (bytes() > allowance) {
             evict(allowance, range.first(), false);
         }
-        if (spare != null && recent.bytesAfter(spare.from) > mostRecentBytes) {
+        if (spare != null && recent.bytesAfter(spare.from) > Math.min(mostRecentBytes, host.heapForSpareOpening())) {
             spare.abandon();
         }
         // One at a time, since the heap must hold every entry that comes while an opening waits for its turn.

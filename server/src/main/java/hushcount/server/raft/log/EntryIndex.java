@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a log keeps in memory: a slot for each entry, and the bytes of the latest ones. Thread-safe. */
 final class EntryIndex {
-    /** Beyond this, a slow follower's or machine's entries are read back from the disk. */
-    private static final long MOST_CACHED_BYTES = 16 << 20;
+    
 
     /** An entry costs about this much heap and replay time, however small it is. */
     private static final int ENTRY_WEIGHT_BYTES = 1024;
@@ -99,9 +98,9 @@ final class EntryIndex {
         }
     }
 
-    /** Drops the bytes of synced entries before an index, and of more if too many are held. */
-    synchronized void evictBefore(long index) {
-        while (firstCached <= syncedIndex && (firstCached < index || cachedBytes > MOST_CACHED_BYTES)) {
+    /** Drops the bytes of synced entries before an index, and of more while too many are held. They are read back when needed. */
+ synchronized void evictBefore(long index, long mostCachedBytes) {
+        while (firstCached <= syncedIndex && (firstCached < index || cachedBytes > mostCachedBytes)) {
             uncache(get(firstCached++));
         }
     }

@@ -1,5 +1,8 @@
 package hushcount.server.raft.log;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import hushcount.env.Environment;
+import hushcount.server.store.HeapShares;
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 
 import hushcount.server.raft.Health;
@@ -33,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryLog extends RaftLogBase {
     private static final RaftLogMetrics NO_METRICS = _ -> {};
+ private static final long MOST_CACHED_BYTES = 16 << 20;
+
+ /** Of the whole process, since they share its heap. */
+ private static final AtomicInteger OPEN_LOGS = new AtomicInteger();
 
     private final RaftServer.Division division;
     private final ReplicaFiles replicaFiles;
@@ -53,10 +60,11 @@ public final class EntryLog extends RaftLogBase {
         super(division.getMemberId(), () -> files.snapshotLabel().position().getIndex(), properties);
         this.division = division;
         this.replicaFiles = files;
+ OPEN_LOGS.incrementAndGet();
         this.index = new EntryIndex(getSnapshotIndex());
         this.disk = new DiskQueue(files.log(), tuning, pool, health, () -> {
             synced.run();
-            index.evictBefore(firstNeeded());
+            index.evictBefore(firstNeeded(), mostCachedBytes());
         });
     }
 
@@ -68,7 +76,7 @@ public final class EntryLog extends RaftLogBase {
                     Slot slot = index.add(entry, place.length());
                     slot.place = place;
                     synced(slot);
-                    index.evictBefore(Long.MAX_VALUE);
+                    index.evictBefore(Long.MAX_VALUE, 0);
                     reader.accept(entry);
                 });
             }
@@ -297,7 +305,8 @@ public final class EntryLog extends RaftLogBase {
     /** Returns once the files will not be touched again. */
     public void releaseFiles() throws IOException {
         synchronized (voteLock) {
-            released = true;
+            if (!released) { OPEN_LOGS.decrementAndGet(); }
+ released = true;
         }
         disk.close();
     }
@@ -324,7 +333,12 @@ public final class EntryLog extends RaftLogBase {
         slot.synced.complete(slot.header.getIndex());
     }
 
-    /** The first entry that the machine or a follower still waits for. */
+    private static long mostCachedBytes() {
+ long ofAllLogs = new HeapShares(Environment.SYSTEM.maxHeapBytes()).cachedEntries();
+ return Math.min(MOST_CACHED_BYTES, ofAllLogs / Math.max(1, OPEN_LOGS.get()));
+ }
+
+ /** The first entry that the machine or a follower still waits for. */
     private long firstNeeded() {
         long needed = division.getInfo().getLastAppliedIndex() + 1;
         for (long next : Objects.requireNonNullElse(division.getInfo().getFollowerNextIndices(), new long[0])) {

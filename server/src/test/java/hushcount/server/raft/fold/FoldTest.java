@@ -1,5 +1,7 @@
 package hushcount.server.raft.fold;
 
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import static hushcount.server.raft.fold.OlderFolds.FOLDED;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -118,6 +120,26 @@ class FoldTest {
     }
 
     @Test
+    @KnownBug(ids = "H79", shownBy = "a leader beside a fold that nobody can call")
+    void foldsGoOnBesideOneThatNobodyCanCall() {
+        restartFoldsWithoutCallsTo(laggard);
+
+        assertThat(Eventually.holdsWithin(
+                        TestGroup.TUNING.longMending(), () -> group.currentLeader().isPresent()))
+                .as("a leader beside a fold that nobody can call")
+                .isTrue();
+    }
+
+    @Test
+    void foldsNameTheOneThatNobodyCanCallAndLoseNothingOnceItAnswers() {
+        restartFoldsWithoutCallsTo(laggard);
+        group.awaitProblem(follower, "waiting to hear from " + laggard);
+
+        group.network.heal();
+        group.assertNothingLost();
+    }
+
+    @Test
     void aFoldHelpsToReplaceACopyThatCannotReadItsLog() throws IOException {
         fold(leader);
         restartWithUnreadableLog(follower);
@@ -222,6 +244,14 @@ class FoldTest {
         group.announce(follower);
         group.node(follower).replica().continueAlone().join();
         group.assertNothingLost();
+    }
+
+    private void restartFoldsWithoutCallsTo(String node) {
+        fold(leader, follower, laggard);
+        group.stopAll();
+        group.network.heal();
+        group.network.dropCalls((_, to) -> to.equals(node));
+        group.startAll();
     }
 
     private void goOnWhileMute(String node) {

@@ -1,0 +1,30 @@
+package hushcount.server.store;
+
+/**
+ * The most heap that the queues on the events' way may take, in bytes. Each limit holds for all of a node's shards together, since
+ * limits for each shard would add up to more than the heap once shards have split.
+ */
+public record HeapShares(long heap) {
+    /** Producers' requests that have no answer yet. Beyond it they are told that the node is busy. */
+    public long requests() {
+        return heap / 16;
+    }
+
+    /** Logged entries that a slow follower or machine has yet to take. The rest are read back from the disk. */
+ public long cachedEntries() { return heap / 12; }
+
+ /** Effects that are in no file yet. Beyond it a copy writes its own before it applies more. */
+    public long unwrittenEffects() {
+        return heap / 8;
+    }
+
+    /** Effects that are kept for slots which are being opened in the background. Beyond it those openings are given up. */
+    public long effectsForOpenings() {
+        return heap / 32;
+    }
+
+    /** Applied entries that wait for the judging threads. Beyond it followers let their slots go, and so need not replay. */
+    public long entriesToReplay() {
+        return heap / 20;
+    }
+}
