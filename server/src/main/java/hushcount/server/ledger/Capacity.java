@@ -21,7 +21,8 @@ final class Capacity {
     private final DiskGuard disk;
     private final MemoryShares shares;
     private final LongSupplier listenerBytes;
-    private final Footprint footprint;
+    private final LongSupplier slotBytes;
+ private final Footprint footprint;
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
     private volatile long largestImageBytes;
@@ -30,7 +31,8 @@ final class Capacity {
 
     private volatile boolean hasDisk = true;
 
-    Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes) {
+    /** @param slotBytes the part of the listeners' memory that can be given up at any time */
+ Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes, LongSupplier slotBytes) { this.slotBytes = slotBytes;
         this.env = env;
         this.listenerBytes = listenerBytes;
         shares = new MemoryShares(env.memoryBytes());
@@ -79,10 +81,21 @@ final class Capacity {
         return disk.roomBytes();
     }
 
-    /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */
+    /** All that open slots may take, what they hold included. Only leaders may use the last of it. */
+    long slotBudgetBytes() {
+        return memoryWith(0).roomBytes() + slotBytes.getAsLong() + shares.lentToLeaders();
+    }
+
+    /** What slots may have borrowed of the margin counts as free, so that they alone never make the node warn or refuse. */
     NodeMemory memory() {
+        long borrowed = Math.clamp(-memoryWith(0).roomBytes(), 0, shares.lentToLeaders());
+        return memoryWith(Math.min(borrowed, slotBytes.getAsLong()));
+    }
+
+    /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */
+    private NodeMemory memoryWith(long freedBytes) {
         long counters = counterBytes.getAsLong();
-        long spare = Math.min(mostListenerBytes, shares.listenersAndCounters() - counters) - listenerBytes.getAsLong();
+        long spare = Math.min(mostListenerBytes, shares.listenersAndCounters() - counters) - listenerBytes.getAsLong() + freedBytes;
         // Scaled to the tables' limit, so that both warn at the same share of theirs.
         double countersLeft =
                 countersHaveRoom.getAsBoolean() ? 1 - (double) counters / shares.countersBeforeRefusing() : 0;

@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.leader.Heirs;
+import java.time.Duration;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.LedgerTrouble;
@@ -37,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 /** This node's copy of one ledger shard. */
 final class Copy implements FeedServer.Source {
 
-    final UpgradingMachine machine;
+    /** After a power cut, a shard's nodes are ready within about this time of each other. */
+ private static final long COLD_WINNER_NANOS = Duration.ofSeconds(8).toNanos();
+
+ final UpgradingMachine machine;
     final Replica replica;
     final Proposer proposer;
     final Throttle throttle;
@@ -46,7 +51,8 @@ final class Copy implements FeedServer.Source {
     /** As the newest view has it. */
     volatile LedgerShard shard;
 
-    private final RescueProof rescueProof = new RescueProof();
+    private long followedNanos;
+ private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
 
     Copy(
@@ -59,7 +65,8 @@ final class Copy implements FeedServer.Source {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
-        this.throttle = new Throttle(env);
+        this.followedNanos = env.nanoTime();
+ this.throttle = new Throttle(env);
         this.proposer = new Proposer(env, replica, machine.logOn(replica), wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
@@ -134,7 +141,19 @@ final class Copy implements FeedServer.Source {
         return machine.fenceFloor() < orderedFloor();
     }
 
-    CopyBacklog backlog() {
+    /** Whether it has only just been elected, and has not been warm since. One thread must ask this often, also while it follows. */
+ boolean isColdWinner(long nowNanos) {
+   if (!replica.isLeader()) {
+     followedNanos = nowNanos;
+     return false;
+   }
+   if (machine.warmth() == Heirs.Warmth.WARM) {
+     followedNanos = nowNanos - COLD_WINNER_NANOS;
+   }
+   return machine.isLarge() && nowNanos - followedNanos < COLD_WINNER_NANOS;
+ }
+
+ CopyBacklog backlog() {
         return machine.backlog(machine.keepsStateInFiles() ? replica.unappliedBytes() : 0);
     }
 

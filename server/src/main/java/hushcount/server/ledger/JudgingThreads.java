@@ -34,7 +34,8 @@ final class JudgingThreads implements AutoCloseable {
         int judging = Math.max(2, env.processors());
         judges = env.pool("ledger-judge", Urgency.VERDICT, judging);
         lookUps = env.pool("ledger-look-up", Urgency.VERDICT, LOOK_UP_THREADS);
-        awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, judging);
+        // An opening waits for the disk about as long as it computes.
+ awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, 2 * judging);
         spareOpenings = env.pool("ledger-warm", Urgency.BULK, 1);
     }
 

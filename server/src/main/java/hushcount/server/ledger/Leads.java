@@ -24,7 +24,8 @@ final class Leads implements AutoCloseable {
     /** A new lead or view, a part and an answer each wake the thread. This is how soon it notices strain. */
     private static final Duration LONGEST_REST = Duration.ofMillis(250);
 
-    private final String self;
+    private final Environment env;
+ private final String self;
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
@@ -44,7 +45,8 @@ final class Leads implements AutoCloseable {
             Map<Integer, Copy> copies,
             Capacity capacity,
             Lease lease) {
-        self = peers.self();
+        this.env = env;
+ self = peers.self();
         this.cluster = cluster;
         this.clock = clock;
         this.copies = copies;
@@ -100,14 +102,15 @@ final class Leads implements AutoCloseable {
     private Duration lead() {
         long restNanos = LONGEST_REST.toNanos();
         for (Copy copy : copies.values()) {
-            boolean leads = copy.replica.isLeader();
+            boolean isColdWinner = copy.isColdWinner(env.nanoTime());
+ boolean leads = copy.replica.isLeader();
             Proposer.Orders orders = leads ? ordersFor(copy) : null;
             Standing standing = copy.machine.standing();
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
                 boolean takesEvents = capacity.hasDisk() && lease.holds() && capacity.hasMemory();
-                if (copy.proposer.isStrained() || !takesEvents) {
+                if (isColdWinner && takesEvents) { copy.reconciler.deferToPreferred(copy.shard); } else if (copy.proposer.isStrained() || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
             } else {

@@ -212,12 +212,18 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return slotAllowance > 0;
     }
 
-    Heirs.Warmth warmth() {
+    /** Whether events would notice the time that its slots take to open. */
+ boolean isLarge() {
+   Loaded state = loaded;
+   return state != null && state.judge.neededBytes() > SMALL_SHARD_BYTES;
+ }
+
+ Heirs.Warmth warmth() {
         Loaded state = loaded;
         if (state != null && hasAllowance() && !state.judge.isWarm()) {
             return Heirs.Warmth.WARMING;
         }
-        if (state == null || state.judge.neededBytes() <= SMALL_SHARD_BYTES) {
+        if (!isLarge()) {
             return Heirs.Warmth.SMALL;
         }
         return hasAllowance() ? Heirs.Warmth.WARM : Heirs.Warmth.COLD;

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.MemoryShares;
 import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
@@ -104,7 +105,7 @@ public final class LedgerService implements AutoCloseable {
         lease = new Lease(env);
         processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
-        capacity = new Capacity(env, disk, () -> copyBytes().getSum());
+        capacity = new Capacity(env, disk, () -> copyBytes().getSum(), this::slotBytes);
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
         room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, backlogs::pressures);
@@ -175,10 +176,8 @@ public final class LedgerService implements AutoCloseable {
 
     /** See {@link NodeReport#room}. */
     public Space room() {
-        long slotBytes = copies.values().stream()
-                .mapToLong(copy -> copy.machine.slotBytes())
-                .sum();
-        return new Space(Math.max(0, memory().roomBytes() + slotBytes), capacity.diskRoomBytes());
+        long lentBytes = new MemoryShares(env.memoryBytes()).lentToLeaders();
+ return new Space(Math.max(0, capacity.slotBudgetBytes() - lentBytes), capacity.diskRoomBytes());
     }
 
     /** The memory that this node's copies take for their listeners. */
@@ -276,9 +275,14 @@ public final class LedgerService implements AutoCloseable {
                 || copy.shard.placement().target().getFirst().equals(self);
     }
 
-    private Duration keepUp() throws IOException, InterruptedException {
+    private boolean isSuccessor(Copy copy) {
+   return copy.shard.placement().target().indexOf(self) == 1;
+ }
+
+ private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        machines.divideMemory(capacity.memory(), this::isHeir, fitness.isAtEase());
+        collectIfLeadersAreShort();
+ machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -303,7 +307,20 @@ public final class LedgerService implements AutoCloseable {
         return UPKEEP_GAP;
     }
 
-    private LongSummaryStatistics copyBytes() {
+    /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */
+ private void collectIfLeadersAreShort() {
+   long ledBytes = copies.values().stream().filter(copy -> copy.replica.isLeader()).mapToLong(copy -> copy.machine.neededBytes()).sum();
+   if (ledBytes > Math.max(0, capacity.slotBudgetBytes())) {
+     capacity.makeRoomForLoad();
+     measure();
+   }
+ }
+
+ private long slotBytes() {
+   return copies.values().stream().mapToLong(copy -> copy.machine.slotBytes()).sum();
+ }
+
+ private LongSummaryStatistics copyBytes() {
         return copies.values().stream()
                 .mapToLong(copy -> copy.machine.listenerBytes())
                 .summaryStatistics();

@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import java.util.Comparator;
+import hushcount.server.store.MemoryShares;
 import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import hushcount.server.store.HeapShares;
@@ -81,8 +83,11 @@ final class MachineUpkeep implements AutoCloseable {
         upkeep.wake();
     }
 
-    /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
-    void divideMemory(NodeMemory memory, Predicate<Copy> isHeir, boolean isAtEase) {
+    /**
+ * @param isHeir whether a follower is about to lead
+ * @param isSuccessor whether it would lead if the leader failed. No other follower is kept warm, since that costs processor time.
+ */
+ void divideMemory(long budgetBytes, Predicate<Copy> isHeir, Predicate<Copy> isSuccessor, boolean isAtEase) {
         rankUpkeep();
  boolean hasTime = isAtEase
                 && copies.stream()
@@ -91,14 +96,14 @@ final class MachineUpkeep implements AutoCloseable {
                                         && copy.machine.warmth() == Warmth.WARMING));
         List<LedgerMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
-        long budgetBytes = memory.roomBytes();
-        for (Copy copy : copies) {
-            LedgerMachine machine = copy.machine;
+        
+        // If the leaders do not all fit, those that only stand in for another node are the ones to take turns.
+ for (Copy copy : copies.stream().sorted(Comparator.comparing(isHeir.negate()::test)).toList()) { LedgerMachine machine = copy.machine;
             machines.add(machine);
-            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy), hasTime), machine.neededBytes()));
-            budgetBytes += machine.slotBytes();
+            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy), isSuccessor.test(copy), hasTime), machine.neededBytes()));
+            
         }
-        long[] allowances = SlotMemory.divide(budgetBytes, claims);
+        long[] allowances = SlotMemory.divide(budgetBytes, new MemoryShares(env.memoryBytes()).lentToLeaders(), claims);
         for (int at = 0; at < allowances.length; at++) {
             machines.get(at).allow(allowances[at]);
         }
@@ -125,7 +130,7 @@ final class MachineUpkeep implements AutoCloseable {
         Optional.ofNullable(upkeepThread).ifPresent((isBehind ? Urgency.VERDICT : Urgency.BULK)::giveTo);
     }
 
-    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean hasTime) {
+    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean isSuccessor, boolean hasTime) {
         if (copy.replica.isLeader()) {
             return SlotMemory.Rank.LEADER;
         }
@@ -133,7 +138,7 @@ final class MachineUpkeep implements AutoCloseable {
         if (isHeir) {
             return hasAllowance ? SlotMemory.Rank.WARM_HEIR : SlotMemory.Rank.HEIR;
         }
-        if (!hasTime && 2 * copy.machine.slotBytes() < copy.machine.neededBytes()) {
+        if (!isSuccessor || (!hasTime && 2 * copy.machine.slotBytes() < copy.machine.neededBytes())) {
             return SlotMemory.Rank.PUT_OFF;
         }
         return hasAllowance ? SlotMemory.Rank.WARM : SlotMemory.Rank.COLD;

@@ -11,7 +11,10 @@ final class SlotMemory {
     /** For a shard's first events, which come before the next division. */
     private static final long LEAST_GROWTH_BYTES = 4 << 20;
 
-    /** In the order in which they are served. */
+    /** About the largest slot. */
+ private static final long SECOND_SLOT_BYTES = 40 << 20;
+
+ /** In the order in which they are served. */
     enum Rank {
         LEADER,
         /** A follower that is about to lead, and has an allowance already. */
@@ -20,7 +23,7 @@ final class SlotMemory {
         /** Any other follower that has an allowance already. */
         WARM,
         COLD,
-        /** A cold one on a node that has no time to open its slots. It gets nothing. */
+        /** One that is not next in line to lead, or is cold on a node that has no time to open its slots. It gets nothing. */
         PUT_OFF
     }
 
@@ -31,36 +34,52 @@ final class SlotMemory {
 
         /** With room to grow, and to hold a slot twice while a newer checkpoint of it is opened. */
         long wantedBytes() {
-            return neededBytes + neededBytes / 4 + LEAST_GROWTH_BYTES;
+            return neededBytes + Math.min(neededBytes / 4, SECOND_SLOT_BYTES + neededBytes / 64) + LEAST_GROWTH_BYTES;
         }
     }
 
     private SlotMemory() {}
 
-    /** Returns each claim's allowance. */
-    static long[] divide(long budgetBytes, List<Claim> claims) {
+    /**
+ * Returns each claim's allowance.
+ *
+ * @param lentBytes the part of the budget that is only for leaders and heirs
+ */
+ static long[] divide(long budgetBytes, long lentBytes, List<Claim> claims) {
         long[] allowances = new long[claims.size()];
         long wantedByLeaders = claims.stream()
                 .filter(Claim::leads)
-                .mapToLong(Claim::wantedBytes)
+                .mapToLong(claim -> claim.neededBytes() + LEAST_GROWTH_BYTES)
                 .sum();
         long left = budgetBytes - wantedByLeaders;
         // A cold one needs room to spare, so that followers do not keep changing places.
         for (Rank rank : EnumSet.range(Rank.WARM_HEIR, Rank.COLD)) {
             for (int at = 0; at < allowances.length; at++) {
                 Claim claim = claims.get(at);
-                if (claim.rank == rank && claim.wantedBytes() * (rank == Rank.COLD ? 2 : 1) <= left) {
+                if (claim.rank == rank && claim.wantedBytes() * (rank == Rank.COLD ? 2 : 1) <= left - (rank.compareTo(Rank.HEIR) > 0 ? lentBytes : 0)) {
                     allowances[at] = claim.wantedBytes();
                     left -= allowances[at];
                 }
             }
         }
-        double share = Math.max(0, wantedByLeaders + left) / (double) Math.max(1, wantedByLeaders);
+        divideAmongLeaders(Math.max(0, wantedByLeaders + left), claims, allowances);
+        return allowances;
+    }
+
+    /**
+     * A shard that lacks even one byte reads whole slots again for every round of events. So a shortage falls on as few shards as
+     * possible, the last ones.
+     */
+    private static void divideAmongLeaders(long budgetBytes, List<Claim> claims, long[] allowances) {
+        List<Claim> leaders = claims.stream().filter(Claim::leads).toList();
+        long surplus = budgetBytes - leaders.stream().mapToLong(Claim::neededBytes).sum();
+        long left = budgetBytes;
         for (int at = 0; at < allowances.length; at++) {
             if (claims.get(at).leads()) {
-                allowances[at] = (long) (share * claims.get(at).wantedBytes());
+                long growth = Math.max(LEAST_GROWTH_BYTES, surplus / leaders.size());
+                allowances[at] = Math.min(left, claims.get(at).neededBytes() + growth);
+                left -= allowances[at];
             }
         }
-        return allowances;
     }
 }

@@ -22,14 +22,19 @@ public record MemoryShares(long machine) {
         return machine / 8 * 3;
     }
 
-    /** Open slots leave this much free below the nearest limit, and so do copies that move to the node. */
+    /** Followers' slots leave this much free below the nearest limit, and so do copies that move to the node. */
     public long margin() {
         return machine / 8;
     }
 
+    /** The part of the {@link #margin} that leaders' slots may use. They give it back within a second when it is needed. */
+    public long lentToLeaders() {
+        return margin() / 4 * 3;
+    }
+
     /** A ledger shard splits beyond this, so that a dead node's leads can be shared out, and each opens in a second or two. */
     public long largestLead() {
-        return machine / 10;
+        return machine / 16;
     }
 
     /** From here on the node refuses events, or it would soon be killed, and again after each restart. */

@@ -83,10 +83,13 @@ public final class PaperCluster {
     public final Set<String> crowded = new HashSet<>();
     public final Set<String> withoutSharedFiles = new HashSet<>();
 
-    /** For each node named, the memory that its counters leave. The others have plenty. */
+    /** For each node named, the memory that its tables may take. The others have plenty. */
     public final Map<String, Long> spareMemory = new HashMap<>();
 
-    /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
+    /** What each counter copy takes of that memory. */
+ public long counterCopyBytes;
+
+/** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
     public final Map<String, Long> diskLimits = new HashMap<>();
 
     /** The memory that a ledger's leader needs. Every copy takes {@link #SHARD_BYTES} of disk. */
@@ -190,7 +193,8 @@ public final class PaperCluster {
         for (NodeAddress address : topology.roster().nodes()) {
             String node = address.id();
             if (!down.contains(node)) {
-                NodeMemory memory = new NodeMemory(MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES), 0);
+                long counterBytes = counterCopyBytes == 0 ? 0 : counterCopyBytes * topology.counters().stream().filter(placement -> placement.heldBy(node)).count();
+ NodeMemory memory = new NodeMemory(MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes, counterBytes);
                 nodeReports.hear(
                         new NodeReport(
                                 node,

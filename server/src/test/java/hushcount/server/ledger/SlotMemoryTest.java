@@ -16,14 +16,14 @@ class SlotMemoryTest {
 
     @Test
     void withMemoryToSpareEveryCopyHoldsAllItsSlots() {
-        long[] allowances = SlotMemory.divide(8 * GB, List.of(COLD, LEADER, WARM));
+        long[] allowances = SlotMemory.divide(8 * GB, GB, List.of(COLD, LEADER, WARM));
         assertThat(LongStream.of(allowances).min().orElseThrow()).isGreaterThan(GB);
         assertThat(LongStream.of(allowances).sum()).isLessThanOrEqualTo(8 * GB);
     }
 
     @Test
     void aWarmFollowerKeepsItsPlaceAheadOfAColdOne() {
-        long[] allowances = SlotMemory.divide(4 * GB, List.of(COLD, LEADER, WARM));
+        long[] allowances = SlotMemory.divide(4 * GB, GB, List.of(COLD, LEADER, WARM));
         assertThat(allowances[0]).isZero();
         assertThat(allowances[1]).isGreaterThan(GB);
         assertThat(allowances[2]).isGreaterThan(GB);
@@ -34,14 +34,23 @@ class SlotMemoryTest {
         Claim heir = new Claim(Rank.HEIR, GB);
         long wanted = heir.wantedBytes();
 
-        assertThat(SlotMemory.divide(3 * GB, List.of(WARM, LEADER, heir))).containsExactly(0, 3 * GB - wanted, wanted);
-        assertThat(SlotMemory.divide(3 * GB, List.of(heir, LEADER, new Claim(Rank.WARM_HEIR, GB))))
+        assertThat(SlotMemory.divide(3 * GB, GB, List.of(WARM, LEADER, heir))).containsExactly(0, 3 * GB - wanted, wanted);
+        assertThat(SlotMemory.divide(3 * GB, GB, List.of(heir, LEADER, new Claim(Rank.WARM_HEIR, GB))))
                 .containsExactly(0, 3 * GB - wanted, wanted);
     }
 
     @Test
-    void leadersThatDoNotFitShareAllThereIs() {
-        assertThat(SlotMemory.divide(GB, List.of(WARM, LEADER, LEADER))).containsExactly(0, GB / 2, GB / 2);
-        assertThat(SlotMemory.divide(-GB, List.of(WARM, LEADER))).containsExactly(0, 0);
-    }
+    void leadersThatDoNotFitGetAllThereIsAndOnlyTheLastTakesTurns() {
+ long[] allowances = SlotMemory.divide(3 * GB / 2, GB, List.of(WARM, LEADER, LEADER));
+
+ assertThat(allowances[0]).isZero();
+ assertThat(allowances[1]).isBetween(GB + 1, GB + GB / 100);
+ assertThat(allowances[1] + allowances[2]).isEqualTo(3 * GB / 2);
+ assertThat(SlotMemory.divide(-GB, GB, List.of(WARM, LEADER))).containsExactly(0, 0);
+ }
+
+ @Test
+ void aFollowerBorrowsNothing() {
+   assertThat(SlotMemory.divide(3 * GB, GB, List.of(WARM, LEADER))).containsExactly(0, 3 * GB);
+ }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.store.MemoryShares;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.identity.NodeAddress;
@@ -68,7 +69,8 @@ public final class LeadMemory {
     long spareBytes(String node) {
         return nodeReports
                         .report(node)
-                        .map(report -> report.room().memoryBytes())
+                        .filter(report -> report.room().memoryBytes() > 0)
+ .map(report -> report.room().memoryBytes() + new MemoryShares(report.memory().shareBytes()).lentToLeaders())
                         .orElse(0L)
                 - ledBytes.getOrDefault(node, 0L);
     }
@@ -77,15 +79,13 @@ public final class LeadMemory {
         ledBytes.merge(node, bytes, Long::sum);
     }
 
-    /** The planner evens the leads out among the survivors, so each is taken to get an equal part. */
+    /** The first survivor in the placement's order takes the lead. */
     private void bequeath(LedgerShard shard, Failure failure, Predicate<String> fails) {
         List<String> members = shard.placement().target();
         List<String> heirs =
                 members.stream().filter(fails.negate().and(nodeReports::up)).toList();
         if (2 * heirs.size() > members.size()) {
-            long part = nodeReports.leadBytes(shard) / heirs.size();
-            heirs.forEach(heir ->
-                    inheritedBytes.computeIfAbsent(heir, _ -> new HashMap<>()).merge(failure, part, Long::sum));
+            inheritedBytes.computeIfAbsent(heirs.getFirst(), _ -> new HashMap<>()).merge(failure, nodeReports.leadBytes(shard), Long::sum);
         }
     }
 

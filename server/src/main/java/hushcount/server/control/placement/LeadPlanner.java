@@ -26,7 +26,8 @@ final class LeadPlanner {
     }
 
     /**
-     * Takes the lead off a node that is short of memory, if another would be less short with it. This goes on while a member is
+     * Takes the lead off a node that is short of memory, if another has room for it or is far less short. A smaller gap
+ * may be only garbage in a heap, and would send leads back and forth. This goes on while a member is
      * down, since the elections after a failure may give one survivor all of the dead node's shards.
      */
     LedgerShard relieve(LedgerShard shard) {
@@ -37,7 +38,7 @@ final class LeadPlanner {
         List<String> members = shard.placement().target();
         return members.stream()
                 .filter(node ->
-                        canLead(node, shard) && memory.spareBytes(node) - withGrowth(shard) > memory.spareBytes(leader))
+                        canLead(node, shard) && (fits(shard, node) || gapBytes(leader, node) > 2 * withGrowth(shard)))
                 .max(Comparator.comparingLong(memory::spareBytes))
                 .map(heir -> reorder(
                         shard,
@@ -55,13 +56,21 @@ final class LeadPlanner {
                 .toList();
         String idlest = idlestFirst.getFirst();
         return ledShares.of(members.getFirst()) - ledShares.of(idlest) > shard.share() + Loads.TOLERANCE
-                        && memory.spareBytes(idlest) >= withGrowth(shard)
+                        && (fits(shard, idlest) || gapBytes(members.getFirst(), idlest) > withGrowth(shard))
                         && mayReorder(shard)
                 ? reorder(shard, idlestFirst)
                 : shard;
     }
 
-    /** While a shard straddles two cells, the order of its copies says which it is bound for. */
+    private boolean fits(LedgerShard shard, String node) {
+   return memory.spareBytes(node) >= withGrowth(shard);
+ }
+
+ private long gapBytes(String shorter, String roomier) {
+   return memory.spareBytes(roomier) - memory.spareBytes(shorter);
+ }
+
+ /** While a shard straddles two cells, the order of its copies says which it is bound for. */
     private boolean mayReorder(LedgerShard shard) {
         return !shard.placement().moving() && !pool.cells().straddles(shard.placement());
     }

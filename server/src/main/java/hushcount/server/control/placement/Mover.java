@@ -219,7 +219,29 @@ final class Mover {
         return Optional.empty();
     }
 
-    /** The move of one more copy into a cell, if one costs the shard no zone. */
+    /** Whether no copy is coming to the node or leaving it. */
+ boolean isIdle(String node) {
+   return !arrivals.containsKey(node) && !departures.containsKey(node);
+ }
+
+ /** Whether a node could take a member's place now, at no cost to the shard's zones or its cell. */
+ boolean mayReplace(Placement placement, String from, String to, Cargo cargo) {
+   List<String> staying = without(placement.target(), from);
+   return !placement.heldBy(to)
+     && loads.isUsable(to)
+     && cells.cellOf(to) == cells.cellOf(from)
+     && loads.sharingZone(to, staying) <= loads.sharingZone(from, staying)
+     && isSteady(placement)
+     && !nodeReports.isSlowNewcomer(to)
+     && forecast.fitsEasily(to, cargo.needed());
+ }
+
+ /** Begins such a move. The newcomer also takes that member's place in the order. */
+ Placement replace(Placement placement, String from, String to, Cargo cargo) {
+   return begin(placement, placement.target().stream().map(node -> node.equals(from) ? to : node).toList(), cargo);
+ }
+
+ /** The move of one more copy into a cell, if one costs the shard no zone. */
     private Optional<Move> intoCell(List<String> members, int cell, Cargo cargo) {
         return members.stream()
                 .filter(from -> cells.cellOf(from) != cell)
@@ -248,9 +270,11 @@ final class Mover {
                 || placement.members().stream().anyMatch(node -> sources.getOrDefault(node, 0) >= throttle.sources())) {
             return placement;
         }
-        Placement moving = new Placement(
-                placement.members(),
-                Stream.concat(move.staying().stream(), Stream.of(move.to())).toList());
+        return begin(placement, Stream.concat(move.staying().stream(), Stream.of(move.to())).toList(), cargo);
+ }
+
+ private Placement begin(Placement placement, List<String> target, Cargo cargo) {
+ Placement moving = new Placement(placement.members(), target);
         placement.target().forEach(node -> loads.add(node, -cargo.weight()));
         cellLoads.add(placement, -cargo.weight());
         count(moving, cargo);

@@ -51,6 +51,7 @@ public final class Planner {
 
     private int nextLedgerId;
     private int splitting;
+ private final Set<String> leadersOfSplits = new HashSet<>();
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
@@ -149,8 +150,7 @@ public final class Planner {
         for (LedgerShard shard : shards) {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
-            if (shard.splitChild() != 0) {
-                splitting++;
+            if (shard.splitChild() != 0) { splitting++; leadersOfSplits.add(shard.placement().target().getFirst());
                 pool.forecast()
                         .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
@@ -166,7 +166,11 @@ public final class Planner {
         LeadPlanner leads = new LeadPlanner(shards, nodeReports, pool);
         shards.replaceAll(shard -> mayRelieve(shard) ? leads.relieve(shard) : shard);
         shards.replaceAll(shard -> healthy(shard) ? leads.balance(shard) : shard);
-        return List.copyOf(shards);
+        // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
+ boolean isCalm = pool.usable().size() == state.topology().roster().nodes().size();
+ new SuccessorPlanner(shards, mover, this::cargo)
+   .spread(shard -> healthy(shard) && isSlowToOpen(shard) && !pool.cells().straddles(shard.placement()), isCalm);
+ return List.copyOf(shards);
     }
 
     /** A node goes on reporting a copy for a moment after its move has ended. */
@@ -249,6 +253,8 @@ public final class Planner {
         // The halves share their files, and need room for their own until both have rewritten them.
         if (!(isTooWide(shard) || isTooLarge(shard))
                 || splitting >= MOST_SPLITS
+ // The child's events wait while its leader opens it from the files.
+ || (isSlowToOpen(shard) && leadersOfSplits.contains(members.getFirst()))
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.needed()))) {
@@ -256,7 +262,8 @@ public final class Planner {
         }
         splitting++;
         pool.forecast().promise(members, cargo.needed().times(0.5));
-        return shard.splittingOff(nextLedgerId++);
+        leadersOfSplits.add(members.getFirst());
+ return shard.splittingOff(nextLedgerId++);
     }
 
     private boolean isTooWide(LedgerShard shard) {
@@ -265,13 +272,19 @@ public final class Planner {
 
     /** Shards never merge, so one of a cluster that is far too small for its day is not cut up without end. */
     private boolean isTooLarge(LedgerShard shard) {
-        double bytes = shard.share() * allLeadBytes;
-        return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE
-                && shard.placement().members().stream()
-                        .flatMap(node -> nodeReports.report(node).stream())
-                        .anyMatch(report ->
-                                bytes > new MemoryShares(report.memory().shareBytes()).largestLead());
-    }
+        return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE && exceedsLargestLeadTimes(1, shard);
+ }
+
+ /** True of every half of a shard that was too large. */
+ private boolean isSlowToOpen(LedgerShard shard) {
+   return exceedsLargestLeadTimes(0.25, shard);
+ }
+
+ private boolean exceedsLargestLeadTimes(double factor, LedgerShard shard) {
+   return shard.placement().members().stream()
+      .flatMap(node -> nodeReports.report(node).stream())
+      .anyMatch(report -> shard.share() * allLeadBytes > factor * new MemoryShares(report.memory().shareBytes()).largestLead());
+ }
 
     /** How many nodes' even shares of the listeners a shard owns. */
     private double evenSharesOf(LedgerShard shard) {

@@ -14,7 +14,9 @@ public final class Heirs {
     /** Leaders repeat an offer twice a second, but make none around a minute's end. */
     private static final long OFFER_NANOS = Duration.ofSeconds(15).toNanos();
 
-    /** How soon a copy could judge. */
+    
+
+ /** How soon a copy could judge. */
     public enum Warmth {
         /** Its slots open in an instant. */
         SMALL,
@@ -24,7 +26,8 @@ public final class Heirs {
         COLD
     }
 
-    private record Offers(long firstNanos, long lastNanos) {}
+    /** @param warmsFromNanos when the copy may begin to open its slots */
+ private record Offers(long firstNanos, long lastNanos, long warmsFromNanos) {}
 
     private final Clock clock;
     private final IntFunction<Warmth> warmth;
@@ -38,7 +41,8 @@ public final class Heirs {
 
     public synchronized boolean isOffered(int shard) {
         offers.values().removeIf(offer -> clock.nanoTime() - offer.lastNanos > OFFER_NANOS);
-        return offers.containsKey(shard);
+        Offers made = offers.get(shard);
+ return made != null && made.lastNanos - made.warmsFromNanos >= 0;
     }
 
     boolean needsWarming(int shard) {
@@ -48,22 +52,25 @@ public final class Heirs {
     /**
      * Notes an offer, and tells whether the copy is ready for it.
      *
-     * @param coldAfter a copy that gets no memory accepts all the same, once the offers have gone on for so long
+     * @param coldAfter a copy that gets no memory accepts all the same, once the offers have gone on for so long. Zero is for a
+ * leader whose events wait anyway, and is accepted even while the slots are being opened.
+ * @param warmsAfter it gets no memory until the offers have gone on for so long
      */
-    boolean accepts(int shard, Duration coldAfter) {
-        long offeredNanos = noteOffer(shard);
+    boolean accepts(int shard, Duration coldAfter, Duration warmsAfter) {
+        long offeredNanos = noteOffer(shard, warmsAfter.toNanos());
         return switch (warmth.apply(shard)) {
             case SMALL, WARM -> true;
-            case WARMING -> false;
+            case WARMING -> coldAfter.isZero();
             case COLD -> offeredNanos >= coldAfter.toNanos();
         };
     }
 
-    private synchronized long noteOffer(int shard) {
+    private synchronized long noteOffer(int shard, long delayNanos) {
         long now = clock.nanoTime();
-        Offers before = isOffered(shard) ? offers.get(shard) : null;
-        long firstNanos = before == null ? now : before.firstNanos;
-        offers.put(shard, new Offers(firstNanos, now));
+        boolean warms = isOffered(shard);
+ Offers before = offers.get(shard);
+ long firstNanos = before == null ? now : before.firstNanos;
+ offers.put(shard, new Offers(firstNanos, now, firstNanos + (warms ? 0 : delayNanos)));
         return now - firstNanos;
     }
 }

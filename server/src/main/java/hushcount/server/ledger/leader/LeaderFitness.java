@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  * no rest, so a lead that turns out to be too much for its heir goes straight back.
  */
 public final class LeaderFitness {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A replica that keeps up trails the leader's log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
@@ -47,7 +47,15 @@ public final class LeaderFitness {
     /** A copy whose slots must take turns can give no relief. */
     private static final Duration NEVER = Duration.ofDays(1);
 
-    /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
+    
+
+ /** Most strain passes sooner, such as that of a takeover, and opening the shard on another node would only add to it. */
+ private static final Duration LASTING_STRAIN = Duration.ofSeconds(10);
+
+ /** Spares the second in line from opening a shard that the first is about to take. */
+ private static final Duration HEAD_START = Duration.ofSeconds(6);
+
+ /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
     static final Duration TIME_TO_WARM = Duration.ofSeconds(8);
 
     private final Clock clock;
@@ -63,10 +71,11 @@ public final class LeaderFitness {
 
     /**
      * @param coldAfter see {@link Heirs#accepts}
-     * @param shardShare of all listeners; 0 unless it is a call for relief
+     * @param warmsAfter the same
+ * @param shardShare of all listeners; 0 unless it is a call for relief
      * @param askersLedShare the same for all the shards that the asking node leads
      */
-    private record Terms(Duration rest, boolean urgent, Duration coldAfter, double shardShare, double askersLedShare) {}
+    private record Terms(Duration rest, boolean urgent, Duration coldAfter, Duration warmsAfter, double shardShare, double askersLedShare) {}
 
     /** The last relief that this node agreed to give. */
     private record Promise(int shard, double shardShare, long atNanos) {}
@@ -115,7 +124,7 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
-        return ask(node, shard, lastIndex, new Terms(rest, false, TIME_TO_WARM, 0, 0));
+        return ask(node, shard, lastIndex, new Terms(rest, false, TIME_TO_WARM, Duration.ZERO, 0, 0));
     }
 
     /** Whether that node has applied nearly up to that entry, and would serve the shard better. Never fails. */
@@ -124,7 +133,7 @@ public final class LeaderFitness {
                 node,
                 shard.id(),
                 lastIndex,
-                new Terms(Duration.ZERO, false, NEVER, shard.share(), load.get().ledShare()));
+                new Terms(Duration.ZERO, false, NEVER, LASTING_STRAIN, shard.share(), load.get().ledShare()));
     }
 
     /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
@@ -141,17 +150,24 @@ public final class LeaderFitness {
 
     /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
     CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex, Duration coldAfter) {
-        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, 0, 0));
+        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, Duration.ZERO, 0, 0));
     }
 
-    private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
+    
+
+ /** The same for a planned hand-over, which waits until the node is warm. */
+ CompletableFuture<Boolean> canSucceed(String node, int shard, long lastIndex, boolean isFirstInLine) {
+   return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, TIME_TO_WARM, isFirstInLine ? Duration.ZERO : HEAD_START, 0, 0));
+ }
+
+ private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
         ByteWriter request = new ByteWriter()
                 .writeByte(VERSION)
                 .writeVarint(shard)
                 .writeSignedVarint(lastIndex)
                 .writeVarint(terms.rest.toNanos())
                 .writeBoolean(terms.urgent)
-                .writeVarint(terms.coldAfter.toNanos())
+                .writeVarint(terms.coldAfter.toNanos()).writeVarint(terms.warmsAfter.toNanos())
                 .writeLong(Double.doubleToLongBits(terms.shardShare))
                 .writeLong(Double.doubleToLongBits(terms.askersLedShare));
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
@@ -171,11 +187,10 @@ public final class LeaderFitness {
                 .isPresent();
         var terms = new Terms(
                 Duration.ofNanos(in.readVarlong()),
-                in.readBoolean(),
-                Duration.ofNanos(in.readVarlong()),
+                in.readBoolean(), Duration.ofNanos(in.readVarlong()), Duration.ofNanos(in.readVarlong()),
                 Double.longBitsToDouble(in.readLong()),
                 Double.longBitsToDouble(in.readLong()));
-        boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter);
+        boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);
         if (accepts && terms.shardShare > 0) {
             promised = new Promise(shard, terms.shardShare, clock.nanoTime());
         }

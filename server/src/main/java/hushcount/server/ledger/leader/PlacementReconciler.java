@@ -27,7 +27,8 @@ public final class PlacementReconciler {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    
+ private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Clock clock;
     private final Replica replica;
@@ -35,12 +36,14 @@ public final class PlacementReconciler {
     private long gapNanos = SHORTEST_GAP_NANOS;
     private long lastTryNanos;
     private @Nullable Long leavingSinceNanos;
-    private volatile long askedNanos;
+    private long askedNanos;
+ 
 
     public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
         this.clock = clock;
         lastTryNanos = clock.nanoTime() - SHORTEST_GAP_NANOS;
         askedNanos = lastTryNanos;
+ 
         this.replica = replica;
         this.fitness = fitness;
     }
@@ -81,10 +84,7 @@ public final class PlacementReconciler {
      */
     public void seekRelief(LedgerShard shard, boolean takesEvents) {
         fitness.strained();
-        if (clock.nanoTime() - askedNanos < ASKING_GAP_NANOS || hasJustTried()) {
-            return;
-        }
-        askedNanos = clock.nanoTime();
+        if (!mayAsk()) { return; }
         long lastIndex = replica.status().lastIndex();
         CompletableFuture<Boolean> earlierIsWilling = CompletableFuture.completedFuture(false);
         for (String node : fitness.heirsInTurn(shard)) {
@@ -104,14 +104,30 @@ public final class PlacementReconciler {
         }
     }
 
+    /**
+     * For a leader that was just elected, and has yet to open its slots. Chance decides elections, and may give one node most of a dead
+     * one's shards. The placement's order spreads them evenly, and names the follower that is kept warm.
+     */
+    public void deferToPreferred(LedgerShard shard) {
+        if (!mayAsk()) {
+            return;
+        }
+        long lastIndex = replica.status().lastIndex();
+        shard.placement().target().stream()
+                .takeWhile(node -> !node.equals(fitness.self()))
+                .forEach(node -> offerLead(node, fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO), () -> {}));
+    }
+
     /** For a leader that is under maintenance, or leaves. It is not too slow, so it needs no rest before it leads again. */
     public void standDown(LedgerShard shard) {
         long lastIndex = replica.status().lastIndex();
-        for (String node : shard.placement().target()) {
-            if (!node.equals(fitness.self())) {
-                offerLead(node, fitness.isAble(node, shard.id(), lastIndex, LeaderFitness.TIME_TO_WARM), () -> {});
-            }
-        }
+        boolean isFirst = true;
+ for (String node : shard.placement().target()) {
+   if (!node.equals(fitness.self())) {
+     offerLead(node, fitness.canSucceed(node, shard.id(), lastIndex, isFirst), () -> {});
+     isFirst = false;
+   }
+ }
     }
 
     /** Changing the members would hand the lead to any of them at once, warm or not. */
@@ -131,9 +147,12 @@ public final class PlacementReconciler {
         });
     }
 
-    private synchronized boolean hasJustTried() {
-        return clock.nanoTime() - lastTryNanos < gapNanos;
-    }
+    private synchronized boolean mayAsk() {
+   long now = clock.nanoTime();
+   boolean may = now - askedNanos >= ASKING_GAP_NANOS && now - lastTryNanos >= gapNanos;
+   askedNanos = may ? now : askedNanos;
+   return may;
+ }
 
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */
     private synchronized boolean mayTryHandOver() {

@@ -1,5 +1,13 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.view.LedgerShard;
+import static java.util.stream.Collectors.summingDouble;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import hushcount.server.admin.AdminRequest;
+import java.util.stream.IntStream;
+import java.util.Map;
 import static hushcount.server.control.PaperCluster.MEMORY_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,7 +83,77 @@ class LeadPlannerTest {
     }
 
     @Test
-    void statusNamesANodeWithoutRoomToLoseAZone() {
+ void aShortNodeIsRelievedInTheFirstRound() {
+   PaperCluster cluster = withFourLeadsEach(3);
+   giveRoomForLeads(cluster, "n1", 2.5);
+   cluster.plan();
+   assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(2);
+ }
+
+ @Test
+ void copiesThatAreStartingOrBrieflySilentChangeNothing() {
+   PaperCluster cluster = withFourLeadsEach(6);
+   Set<String> all = Set.copyOf(leaders(cluster));
+   for (Set<String> starting : List.of(all, Set.of("n1"), Set.<String>of())) {
+     cluster.gated.clear();
+     cluster.gated.addAll(starting);
+     assertThat(IntStream.range(0, 10)).noneMatch(_ -> cluster.plan());
+   }
+   cluster.down.add("n1");
+   assertThat(IntStream.range(0, 5)).noneMatch(_ -> cluster.plan());
+ }
+
+ @Test
+ void leadsStayPutWhileEveryNodeIsShortByAVaryingAmount() {
+   PaperCluster cluster = withFourLeadsEach(3);
+   for (int second = 0; second < 30; second++) {
+     for (int node = 1; node <= 3; node++) {
+       giveRoomForLeads(cluster, "n" + node, 2.5 + (second + node) % 3);
+     }
+     assertThat(cluster.plan()).isFalse();
+   }
+ }
+
+ @Test
+ void unevenLeadsAreEvenedOutThoughEveryNodeIsShort() {
+   PaperCluster cluster = withFourLeadsEach(3);
+   giveRoomForLeads(cluster, "n1", 3.5);
+   cluster.settle();
+   List.of("n1", "n2", "n3").forEach(node -> giveRoomForLeads(cluster, node, 3));
+   cluster.settle();
+   assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(4);
+ }
+
+ @Test
+ void addedNodesRelieveEveryNodeThatIsShortAndLeaveRoomForAFailure() {
+   PaperCluster cluster = withFourLeadsEach(3);
+   IntStream.rangeClosed(1, 12).forEach(node -> giveRoomForLeads(cluster, "n" + node, 3));
+   cluster.settle();
+   assertThat(problems(cluster)).hasSize(3);
+
+   IntStream.range(3, 12).forEach(node -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(node, 3))));
+   cluster.settle();
+
+   assertThat(problems(cluster)).isEmpty();
+   Map<String, Double> ledShares = cluster.state.topology().ledgers().stream()
+      .collect(groupingBy(shard -> shard.placement().target().getFirst(), summingDouble(LedgerShard::share)));
+   assertThat(ledShares.values()).allMatch(share -> share < 1.3 / 12);
+ }
+
+ @ParameterizedTest
+ @CsvSource({"3, 0, 4", "6, 0, 2", "6, 3, 2", "12, 0, 1", "24, 3, 1"})
+ void aNodesEightLeadsHaveManySuccessors(int nodes, int zones, long mostForOne) {
+   PaperCluster cluster = new PaperCluster(nodes, zones);
+   cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / 2);
+   cluster.settle();
+
+   List<List<String>> orders = cluster.state.topology().ledgers().stream().map(shard -> shard.placement().target()).toList();
+   assertThat(orders.stream().collect(groupingBy(order -> order.subList(0, 2), counting())).values()).allMatch(count -> count <= mostForOne);
+   assertThat(orders.stream().collect(groupingBy(List::getFirst, counting())).values()).containsOnly(8L);
+   assertThat(orders.stream().flatMap(List::stream).collect(groupingBy(node -> node, counting())).values()).containsOnly(24L);
+ }
+
+ @Test void statusNamesANodeWithoutRoomToLoseAZone() {
         PaperCluster cluster = withFourLeadsEach(6);
         giveRoomForLeads(cluster, "n2", 5);
 
@@ -101,9 +179,9 @@ class LeadPlannerTest {
         return cluster;
     }
 
-    /** An eighth of the memory is never room. */
+    /** A 32nd of the memory is never room. */
     private static void giveRoomForLeads(PaperCluster cluster, String node, double leads) {
-        cluster.spareMemory.put(node, MEMORY_BYTES / 8 + (long) (leads * MEMORY_BYTES / 16));
+        cluster.spareMemory.put(node, MEMORY_BYTES / 32 + (long) (leads * MEMORY_BYTES / 16));
     }
 
     private static List<String> leaders(PaperCluster cluster) {
