@@ -60,7 +60,8 @@ public final class Services implements AutoCloseable {
     private final String self;
     private final RaftHost raft;
     private final SampledClock wallClock;
-    private final DiskProbe diskProbe;
+    private final int processors;
+ private final DiskProbe diskProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
     final RosterKeeper rosters;
@@ -98,7 +99,8 @@ public final class Services implements AutoCloseable {
         folder = new FolderLevel(data, config, peers::requireLevel);
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
-        diskProbe = new DiskProbe(env, data.resolve("probe"));
+        processors = env.processors();
+ diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
@@ -182,8 +184,7 @@ public final class Services implements AutoCloseable {
                 incompatibleCallers,
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
-                clockOffset(),
-                ledger.memory(),
+                clockOffset(), new NodeReport.Machine(processors, disk.totalBytes()), ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),
                 soundSharedFiles(),

@@ -17,14 +17,15 @@ public final class DiskGuard {
 
     private final LongSupplier freeBytes;
     private final LongSupplier reserveBytes;
+ private final long totalBytes;
     private final Map<Object, Long> claimedBytes = new HashMap<>();
     private volatile long furtherReserveBytes;
 
     public DiskGuard(LongSupplier freeBytes, long reserveBytes) {
-        this(freeBytes, () -> reserveBytes);
+        this(freeBytes, () -> reserveBytes, Long.MAX_VALUE);
     }
 
-    private DiskGuard(LongSupplier freeBytes, LongSupplier reserveBytes) {
+    private DiskGuard(LongSupplier freeBytes, LongSupplier reserveBytes, long totalBytes) { this.totalBytes = totalBytes;
         this.freeBytes = freeBytes;
         this.reserveBytes = reserveBytes;
     }
@@ -34,7 +35,7 @@ public final class DiskGuard {
         DiskSpace space = new DiskSpace(directory);
         return new DiskGuard(
                 space::usableBytes,
-                () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR));
+                () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR), space.now().totalBytes());
     }
 
     /** For a disk that never fills. */
@@ -105,7 +106,10 @@ public final class DiskGuard {
         return roomBytes() > 0;
     }
 
-    public long freeBytes() {
+    /** Of the disk or its quota, when the node started. */
+ public long totalBytes() { return totalBytes; }
+
+ public long freeBytes() {
         return freeBytes.getAsLong();
     }
 }

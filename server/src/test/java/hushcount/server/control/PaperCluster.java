@@ -86,7 +86,10 @@ public final class PaperCluster {
     /** For each node named, the memory that its tables may take. The others have plenty. */
     public final Map<String, Long> spareMemory = new HashMap<>();
 
-    /** What each counter copy takes of that memory. */
+    /** For each node named, how many times as much it has of cores, memory and disk. */
+ public final Map<String, Integer> sizes = new HashMap<>();
+
+/** What each counter copy takes of that memory. */
  public long counterCopyBytes;
 
 /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
@@ -194,7 +197,8 @@ public final class PaperCluster {
             String node = address.id();
             if (!down.contains(node)) {
                 long counterBytes = counterCopyBytes == 0 ? 0 : counterCopyBytes * topology.counters().stream().filter(placement -> placement.heldBy(node)).count();
- NodeMemory memory = new NodeMemory(MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes, counterBytes);
+ int size = sizes.getOrDefault(node, 1);
+ NodeMemory memory = new NodeMemory(size * MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes, counterBytes);
                 nodeReports.hear(
                         new NodeReport(
                                 node,
@@ -202,8 +206,7 @@ public final class PaperCluster {
                                 List.of(),
                                 fullDisks.contains(node),
                                 failedDisks.contains(node),
-                                ClockOffset.NONE,
-                                memory,
+                                ClockOffset.NONE, new NodeReport.Machine(size, size * (32L << 30)), memory,
                                 crowded.contains(node)
                                         ? Space.NONE
                                         : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),

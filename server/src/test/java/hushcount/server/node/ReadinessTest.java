@@ -118,7 +118,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 false,
                 false,
                 ClockOffset.NONE,
-                new NodeMemory(1, 1, 0),
+                NodeReport.Machine.SMALL, new NodeMemory(1, 1, 0),
                 Space.NONE,
                 List.of(),
                 List.of(),

@@ -1,5 +1,13 @@
 package hushcount.server.control.placement;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashMap;
+import java.util.Map;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.view.LedgerShard;
@@ -8,7 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Chooses each ledger shard's preferred leader, which is the first node of its placement. Leads are spread evenly, since the
+ * Chooses each ledger shard's preferred leader, which is the first node of its placement. Leads are spread by the nodes' sizes, since the
  * leader does the judging, unless they do not fit a node's memory. Moving a lead copies no file.
  */
 final class LeadPlanner {
@@ -21,7 +29,7 @@ final class LeadPlanner {
         this.nodeReports = nodeReports;
         this.pool = pool;
         memory = new LeadMemory(shards, nodeReports);
-        ledShares = new Loads(pool.forShards());
+        ledShares = new Loads(pool.forShards(), pool.cells(), pool.sizes());
         shards.forEach(shard -> ledShares.add(shard.placement().target().getFirst(), shard.share()));
     }
 
@@ -38,13 +46,9 @@ final class LeadPlanner {
         List<String> members = shard.placement().target();
         return members.stream()
                 .filter(node ->
-                        canLead(node, shard) && (fits(shard, node) || gapBytes(leader, node) > 2 * withGrowth(shard)))
+                        canLead(node, shard) && gapBytes(leader, node) > (fits(shard, node) ? 1 : 2) * withGrowth(shard))
                 .max(Comparator.comparingLong(memory::spareBytes))
-                .map(heir -> reorder(
-                        shard,
-                        members.stream()
-                                .sorted(Comparator.comparing(node -> !node.equals(heir)))
-                                .toList()))
+                .map(heir -> ledBy(heir, shard))
                 .orElse(shard);
     }
 
@@ -52,18 +56,68 @@ final class LeadPlanner {
     LedgerShard balance(LedgerShard shard) {
         List<String> members = shard.placement().target();
         List<String> idlestFirst = members.stream()
-                .sorted(Comparator.comparingDouble(ledShares::of))
+                .sorted(Comparator.comparingDouble(node -> ledShares.with(node, shard.share())))
                 .toList();
         String idlest = idlestFirst.getFirst();
-        return ledShares.of(members.getFirst()) - ledShares.of(idlest) > shard.share() + Loads.TOLERANCE
-                        && (fits(shard, idlest) || gapBytes(members.getFirst(), idlest) > withGrowth(shard))
+        return gainsFromMoving(shard, members.getFirst(), idlest)
                         && mayReorder(shard)
                 ? reorder(shard, idlestFirst)
                 : shard;
     }
 
-    private boolean fits(LedgerShard shard, String node) {
-   return memory.spareBytes(node) >= withGrowth(shard);
+    /**
+ * Evens out what {@link #balance} cannot, since the busiest node shares no shard with an idle one. Along the shortest chain of
+ * equal shards between them, each node takes one lead and passes another on.
+ */
+ void passAlong(List<LedgerShard> shards, Predicate<LedgerShard> isHealthy) {
+   Map<String, List<Integer>> ledBy = IntStream.range(0, shards.size()).boxed()
+       .collect(Collectors.groupingBy(at -> preferredOf(shards.get(at))));
+   LedgerShard surplus = Collections.max(shards, Comparator.comparingDouble(shard -> ledShares.of(preferredOf(shard))));
+   String busiest = preferredOf(surplus);
+   Map<String, Integer> reachedThrough = new HashMap<>();
+   Queue<String> givers = new ArrayDeque<>(List.of(busiest));
+   while (!givers.isEmpty()) {
+     for (int at : ledBy.getOrDefault(givers.remove(), List.of())) {
+       LedgerShard link = shards.get(at);
+       if (Math.abs(link.share() - surplus.share()) > Loads.TOLERANCE || !mayReorder(link) || !isHealthy.test(link)) {
+         continue;
+       }
+       for (String taker : link.placement().target()) {
+         if (taker.equals(busiest) || !canLead(taker, link) || reachedThrough.putIfAbsent(taker, at) != null) {
+           continue;
+         }
+         if (gainsFromMoving(surplus, busiest, taker)) {
+           passBack(shards, reachedThrough, taker);
+           return;
+         }
+         givers.add(taker);
+       }
+     }
+   }
+ }
+
+ private void passBack(List<LedgerShard> shards, Map<String, Integer> reachedThrough, String taker) {
+   Integer at = reachedThrough.get(taker);
+   if (at != null) {
+     LedgerShard link = shards.set(at, ledBy(taker, shards.get(at)));
+     passBack(shards, reachedThrough, preferredOf(link));
+   }
+ }
+
+ private static String preferredOf(LedgerShard shard) {
+   return shard.placement().target().getFirst();
+ }
+
+ private LedgerShard ledBy(String heir, LedgerShard shard) {
+   return reorder(shard, shard.placement().target().stream().sorted(Comparator.comparing(node -> !node.equals(heir))).toList());
+ }
+
+ private boolean gainsFromMoving(LedgerShard shard, String from, String to) {
+   return ledShares.isEvenerAfterMoving(shard.share(), from, to) && (memory.spareBytes(to) >= withGrowth(shard) || gapBytes(from, to) > withGrowth(shard));
+ }
+
+ private boolean fits(LedgerShard shard, String node) {
+   return memory.spareBytes(node) >= nodeReports.leadBytes(shard);
  }
 
  private long gapBytes(String shorter, String roomier) {

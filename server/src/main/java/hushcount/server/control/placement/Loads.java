@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
- * How much of one kind of shard each usable node holds. Ties go to the earlier node, so nodes form small sets that
+ * How much of one kind of shard each usable node holds for its size. Ties go to the earlier node, so nodes form small sets that
  * share all their shards, and each has few peers.
  */
 final class Loads {
@@ -31,13 +31,14 @@ final class Loads {
     private final Map<Integer, Map<String, NavigableSet<Node>>> zonesByCell = new HashMap<>();
     private final Map<String, String> zones = new HashMap<>();
     private final Cells cells;
+ private final NodeSizes sizes;
 
     /** Without regard to cells. */
     Loads(List<NodeAddress> usable) {
-        this(usable, Cells.single(usable));
+        this(usable, Cells.single(usable), NodeSizes.EQUAL);
     }
 
-    Loads(List<NodeAddress> usable, Cells cells) {
+    Loads(List<NodeAddress> usable, Cells cells, NodeSizes sizes) { this.sizes = sizes;
         this.cells = cells;
         cells.roster().nodes().forEach(node -> zones.put(node.id(), node.zone()));
         usable.forEach(node -> put(new Node(node.id(), cells.cellOf(node.id()), node.zone(), nodes.size(), 0)));
@@ -52,12 +53,21 @@ final class Loads {
         return node == null ? 0 : node.load();
     }
 
-    /** Does nothing for a node that is not usable. */
+    /** Whether the second node would be less loaded with that weight than the first is now. */
+ boolean isEvenerAfterMoving(double weight, String from, String to) {
+   return with(to, weight) < of(from) - TOLERANCE;
+ }
+
+ double with(String id, double weight) {
+   return of(id) + weight / sizes.of(id);
+ }
+
+ /** Does nothing for a node that is not usable. */
     void add(String id, double weight) {
         Node node = nodes.get(id);
         if (node != null) {
             zone(node).remove(node);
-            put(new Node(id, node.cell(), node.zone(), node.order(), node.load() + weight));
+            put(new Node(id, node.cell(), node.zone(), node.order(), node.load() + weight / sizes.of(id)));
         }
     }
 

@@ -68,14 +68,13 @@ final class Mover {
      */
     Mover(
             List<NodeAddress> usable,
-            Cells cells,
-            NodeReports nodeReports,
+            Cells cells, NodeSizes sizes, NodeReports nodeReports,
             RoomForecast forecast,
             Predicate<String> unwanted,
             int copies,
             Throttle throttle) {
         this.cells = cells;
-        this.loads = new Loads(usable, cells);
+        this.loads = new Loads(usable, cells, sizes);
         this.cellLoads = new CellLoads(cells, unwanted.negate());
         this.nodeReports = nodeReports;
         this.forecast = forecast;
@@ -210,7 +209,7 @@ final class Mover {
                 int zoneGain = loads.sharingZone(from, staying) - loads.sharingZone(to.get(), staying);
                 boolean evener = !straddles
                         && cells.cellOf(to.get()) == cells.cellOf(from)
-                        && loads.of(from) - loads.of(to.get()) > cargo.weight() + Loads.TOLERANCE;
+                        && loads.isEvenerAfterMoving(cargo.weight(), from, to.get());
                 if (zoneGain > 0 || (zoneGain == 0 && evener)) {
                     return Optional.of(start(placement, new Move(staying, to.get()), cargo));
                 }
@@ -227,7 +226,7 @@ final class Mover {
  /** Whether a node could take a member's place now, at no cost to the shard's zones or its cell. */
  boolean mayReplace(Placement placement, String from, String to, Cargo cargo) {
    List<String> staying = without(placement.target(), from);
-   return !placement.heldBy(to)
+   return !placement.heldBy(to) && isIdle(to)
      && loads.isUsable(to)
      && cells.cellOf(to) == cells.cellOf(from)
      && loads.sharingZone(to, staying) <= loads.sharingZone(from, staying)
@@ -236,10 +235,7 @@ final class Mover {
      && forecast.fitsEasily(to, cargo.needed());
  }
 
- /** Begins such a move. The newcomer also takes that member's place in the order. */
- Placement replace(Placement placement, String from, String to, Cargo cargo) {
-   return begin(placement, placement.target().stream().map(node -> node.equals(from) ? to : node).toList(), cargo);
- }
+ 
 
  /** The move of one more copy into a cell, if one costs the shard no zone. */
     private Optional<Move> intoCell(List<String> members, int cell, Cargo cargo) {
@@ -273,7 +269,8 @@ final class Mover {
         return begin(placement, Stream.concat(move.staying().stream(), Stream.of(move.to())).toList(), cargo);
  }
 
- private Placement begin(Placement placement, List<String> target, Cargo cargo) {
+ /** Counts a move to those nodes as under way. */
+ Placement begin(Placement placement, List<String> target, Cargo cargo) {
  Placement moving = new Placement(placement.members(), target);
         placement.target().forEach(node -> loads.add(node, -cargo.weight()));
         cellLoads.add(placement, -cargo.weight());

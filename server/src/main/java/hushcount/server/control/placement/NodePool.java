@@ -17,7 +17,8 @@ public final class NodePool {
     private final List<NodeAddress> usable;
     private final List<NodeAddress> forShards;
     private final Cells cells;
-    private final int staying;
+    private final NodeSizes sizes;
+ private final int staying;
     private final RoomForecast forecast;
 
     public NodePool(ControllerState state, NodeReports nodeReports) {
@@ -36,6 +37,7 @@ public final class NodePool {
                 .toList();
         forShards = roster.withoutSpared(usable);
         cells = Cells.of(roster);
+ sizes = new NodeSizes(forShards.stream().flatMap(node -> nodeReports.report(node.id()).stream()).toList());
         staying = roster.nodes().size() - state.policy().draining().size();
     }
 
@@ -55,7 +57,9 @@ public final class NodePool {
         return forShards;
     }
 
-    Cells cells() {
+    NodeSizes sizes() { return sizes; }
+
+ Cells cells() {
         return cells;
     }
 
@@ -70,14 +74,13 @@ public final class NodePool {
     }
 
     Mover mover(Throttle throttle) {
-        return new Mover(forShards, cells, nodeReports, forecast, this::isUnwanted, copies(), throttle);
+        return new Mover(forShards, cells, sizes, nodeReports, forecast, this::isUnwanted, copies(), throttle);
     }
 
     Mover controllerMover(Throttle throttle) {
         return new Mover(
                 usable,
-                Cells.single(state.topology().roster().nodes()),
-                nodeReports,
+                Cells.single(state.topology().roster().nodes()), NodeSizes.EQUAL, nodeReports,
                 forecast,
                 this::isLeaving,
                 Placements.controllerSize(staying),

@@ -47,7 +47,7 @@ public final class Placements {
 
     public static List<Placement> spread(Roster roster, List<NodeAddress> nodes, int shards) {
         Cells cells = Cells.of(roster);
-        Loads loads = new Loads(nodes, cells);
+        Loads loads = new Loads(nodes, cells, NodeSizes.EQUAL);
         CellLoads cellLoads = new CellLoads(cells, loads::isUsable);
         Map<String, Integer> led = new HashMap<>();
         List<Placement> placements = new ArrayList<>();

@@ -49,7 +49,8 @@ public final class Planner {
      */
     private final double allLeadBytes;
 
-    private int nextLedgerId;
+    private final double allSizes;
+ private int nextLedgerId;
     private int splitting;
  private final Set<String> leadersOfSplits = new HashSet<>();
 
@@ -61,7 +62,8 @@ public final class Planner {
                 .mapToDouble(shard -> nodeReports.leadBytes(shard) / shard.share())
                 .min()
                 .orElse(0);
-        this.nextLedgerId = state.policy().nextLedgerId();
+        this.allSizes = pool.forShards().stream().mapToDouble(node -> pool.sizes().of(node.id())).sum();
+ this.nextLedgerId = state.policy().nextLedgerId();
     }
 
     /**
@@ -166,10 +168,11 @@ public final class Planner {
         LeadPlanner leads = new LeadPlanner(shards, nodeReports, pool);
         shards.replaceAll(shard -> mayRelieve(shard) ? leads.relieve(shard) : shard);
         shards.replaceAll(shard -> healthy(shard) ? leads.balance(shard) : shard);
-        // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
+        leads.passAlong(shards, this::healthy);
+ // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
  boolean isCalm = pool.usable().size() == state.topology().roster().nodes().size();
- new SuccessorPlanner(shards, mover, this::cargo)
-   .spread(shard -> healthy(shard) && isSlowToOpen(shard) && !pool.cells().straddles(shard.placement()), isCalm);
+ new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
+   .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
  return List.copyOf(shards);
     }
 
@@ -286,10 +289,10 @@ public final class Planner {
       .anyMatch(report -> shard.share() * allLeadBytes > factor * new MemoryShares(report.memory().shareBytes()).largestLead());
  }
 
-    /** How many nodes' even shares of the listeners a shard owns. */
-    private double evenSharesOf(LedgerShard shard) {
-        return shard.share() * pool.forShards().size();
-    }
+    /** How many times the even share of its smallest node a shard owns of the listeners. */
+ private double evenSharesOf(LedgerShard shard) {
+   return shard.share() * allSizes / shard.placement().members().stream().mapToDouble(pool.sizes()::of).min().orElse(1);
+ }
 
     private double widestShare() {
         Topology topology = state.topology();

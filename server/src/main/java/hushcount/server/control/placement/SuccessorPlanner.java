@@ -1,5 +1,7 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.view.Cells;
+import java.util.Comparator;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
@@ -15,22 +17,26 @@ import java.util.function.Predicate;
  * should have as many different successors as possible, so that each has little to open after a failure, and little more to do.
  *
  * <p>A split leaves both halves on the same three nodes, so that alone would give a dead node's load to only two others. Two shards
- * therefore trade their successors' copies, which leaves every node with as much as it had.
+ * therefore trade followers, which leaves every node with as much as it had.
  */
 final class SuccessorPlanner {
-    private record Succession(String leader, String successor) {}
+    /** The shards that one asks for a trade, which bounds a large cluster's round. */
+ private static final int MOST_PARTNERS = 96;
+
+ private record Succession(String leader, String successor) {}
 
     private final List<LedgerShard> shards;
-    private final Mover mover;
+    private final Cells cells;
+ private final Mover mover;
     private final Function<LedgerShard, Cargo> cargo;
 
     /** Of all listeners. Every step lowers the sum of their squares, so the steps come to an end. */
     private final Map<Succession, Double> inheritedShares = new HashMap<>();
 
     /** It changes the list. */
-    SuccessorPlanner(List<LedgerShard> shards, Mover mover, Function<LedgerShard, Cargo> cargo) {
+    SuccessorPlanner(List<LedgerShard> shards, Cells cells, Mover mover, Function<LedgerShard, Cargo> cargo) {
         this.shards = shards;
-        this.mover = mover;
+        this.cells = cells; this.mover = mover;
         this.cargo = cargo;
         shards.stream().filter(SuccessorPlanner::isWhole).forEach(shard -> count(shard, 1));
     }
@@ -40,7 +46,7 @@ final class SuccessorPlanner {
         List<Integer> places = new ArrayList<>();
         for (int at = 0; at < shards.size(); at++) {
             LedgerShard shard = shards.get(at);
-            if (isWhole(shard) && isCrowded(shard) && mayChange.test(shard)) {
+            if (isWhole(shard) && !cells.straddles(shard.placement()) && mayChange.test(shard)) {
                 places.add(at);
                 List<String> order = shard.placement().target();
                 if (gain(shard, order.getLast()) > Loads.TOLERANCE) {
@@ -48,30 +54,47 @@ final class SuccessorPlanner {
                 }
             }
         }
-        for (int one = 0; mayMoveCopies && one < places.size(); one++) {
-            for (int other = one + 1; other < places.size() && mayTrade(shards.get(places.get(one))); other++) {
-                tradeIfEvener(places.get(one), places.get(other));
-            }
-        }
-    }
+        if (mayMoveCopies) {
+   places.sort(Comparator.comparingInt(at -> cells.cellOf(shards.get(at).placement())));
+   trade(places);
+ }
+ }
 
-    private void tradeIfEvener(int oneAt, int otherAt) {
-        LedgerShard one = shards.get(oneAt);
-        LedgerShard other = shards.get(otherAt);
-        if (Math.abs(one.share() - other.share()) < Loads.TOLERANCE
-                && mayTrade(other)
-                && gain(one, successorOf(other)) + gain(other, successorOf(one)) > Loads.TOLERANCE
-                && mover.mayReplace(one.placement(), successorOf(one), successorOf(other), cargo.apply(one))
-                && mover.mayReplace(other.placement(), successorOf(other), successorOf(one), cargo.apply(other))
-                && !leaderOf(one).equals(leaderOf(other))) {
-            replace(oneAt, mover.replace(one.placement(), successorOf(one), successorOf(other), cargo.apply(one)));
-            replace(otherAt, mover.replace(other.placement(), successorOf(other), successorOf(one), cargo.apply(other)));
-        }
-    }
+ private void trade(List<Integer> places) {
+   int partners = Math.min(MOST_PARTNERS, places.size() - 1);
+   for (int one = 0; one < places.size(); one++) {
+     for (int ahead = 1; ahead <= partners && seeksTrade(shards.get(places.get(one))); ahead++) {
+       tradeIfEvener(places.get(one), places.get((one + ahead) % places.size()));
+     }
+   }
+ }
 
-    private boolean mayTrade(LedgerShard shard) {
-        return !shard.placement().moving() && isCrowded(shard) && mover.isIdle(successorOf(shard));
-    }
+ private void tradeIfEvener(int oneAt, int otherAt) {
+   LedgerShard one = shards.get(oneAt);
+   LedgerShard other = shards.get(otherAt);
+   if (Math.abs(one.share() - other.share()) > Loads.TOLERANCE) {
+     return;
+   }
+   for (String taken : followersOf(other)) {
+     for (String given : followersOf(one)) {
+       // A trade must not make the other shard's successors less even.
+       boolean suitsOther = !taken.equals(successorOf(other))
+           || (!leaderOf(one).equals(leaderOf(other)) && gain(other, given) > -Loads.TOLERANCE);
+       if (suitsOther && gain(one, taken) > Loads.TOLERANCE
+           && mover.mayReplace(one.placement(), given, taken, cargo.apply(one))
+           && mover.mayReplace(other.placement(), taken, given, cargo.apply(other))) {
+         replace(oneAt, mover.begin(one.placement(), orderAfter(one, given, taken, taken), cargo.apply(one)));
+         String successor = taken.equals(successorOf(other)) ? given : successorOf(other);
+         replace(otherAt, mover.begin(other.placement(), orderAfter(other, taken, given, successor), cargo.apply(other)));
+         return;
+       }
+     }
+   }
+ }
+
+ private boolean seeksTrade(LedgerShard shard) {
+   return !shard.placement().moving() && isCrowded(shard) && mover.isIdle(successorOf(shard));
+ }
 
     /** Whether its successor would inherit more than this shard from the same leader. */
     private boolean isCrowded(LedgerShard shard) {
@@ -97,7 +120,16 @@ final class SuccessorPlanner {
         inheritedShares.merge(new Succession(leaderOf(shard), successorOf(shard)), times * shard.share(), Double::sum);
     }
 
-    private static boolean isWhole(LedgerShard shard) {
+    private static List<String> orderAfter(LedgerShard shard, String leaving, String arriving, String successor) {
+   String staying = leaving.equals(successorOf(shard)) ? followersOf(shard).getLast() : successorOf(shard);
+   return List.of(leaderOf(shard), successor, successor.equals(arriving) ? staying : arriving);
+ }
+
+ private static List<String> followersOf(LedgerShard shard) {
+   return shard.placement().target().subList(1, Placements.COPIES);
+ }
+
+ private static boolean isWhole(LedgerShard shard) {
         return shard.placement().target().size() == Placements.COPIES;
     }
 

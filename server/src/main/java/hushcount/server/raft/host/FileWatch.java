@@ -1,5 +1,6 @@
 package hushcount.server.raft.host;
 
+import java.util.concurrent.Semaphore;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
 import hushcount.server.raft.log.ReplicaFiles;
@@ -26,7 +27,12 @@ final class FileWatch {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileWatch.class);
     private static final long READ_BYTES_PER_SECOND = 512 << 10;
 
-    private final ReplicaParts parts;
+    private static final long MOST_BYTES_WITHOUT_TURN = 16 << 20;
+
+ /** After a crash every replica owes a reading. All at once, they would take the disk from the slots that events wait for. */
+ private static final Semaphore READING_TURN = new Semaphore(1, true);
+
+ private final ReplicaParts parts;
     private final ReplicaFiles files;
     private final RatisRun run;
     private @Nullable CompletableFuture<Optional<IOException>> look;
@@ -89,14 +95,23 @@ final class FileWatch {
         isDoubted = false;
         readNanos = readsAll ? now : readNanos;
         look = CompletableFuture.supplyAsync(
-                () -> findDamage(readsAll),
+                () -> readsAll && bytes > MOST_BYTES_WITHOUT_TURN ? readAllInTurn() : findDamage(readsAll),
                 task -> Urgency.BULK
                         .daemons("raft-" + parts.link().groupId() + "-watch")
                         .newThread(task)
                         .start());
     }
 
-    private Optional<IOException> findDamage(boolean readsAll) {
+    private Optional<IOException> readAllInTurn() {
+   READING_TURN.acquireUninterruptibly();
+   try {
+     return run.isUp() ? findDamage(true) : Optional.empty();
+   } finally {
+     READING_TURN.release();
+   }
+ }
+
+ private Optional<IOException> findDamage(boolean readsAll) {
         try {
             run.log().checkStored(readsAll);
             if (readsAll) {

@@ -135,7 +135,8 @@ class FullNodesTest {
 
     private static PaperCluster withRoomForCounters(int nodes, int zones, long spareBytes) {
    PaperCluster cluster = new PaperCluster(nodes, zones);
-   cluster.counterCopyBytes = 80 << 20;
+   cluster.leadBytes = _ -> 0;
+ cluster.counterCopyBytes = 80 << 20;
    long heldBytes = cluster.counterCopyBytes * 3 * cluster.state.topology().counters().size() / nodes;
    IntStream.rangeClosed(1, nodes).forEach(i -> cluster.spareMemory.put("n" + i, heldBytes + spareBytes));
    cluster.settle();

@@ -1,5 +1,9 @@
 package hushcount.server.control.placement;
 
+import java.util.function.ToDoubleFunction;
+import java.util.function.Predicate;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
 import hushcount.server.view.LedgerShard;
 import static java.util.stream.Collectors.summingDouble;
 import static java.util.stream.Collectors.counting;
@@ -54,7 +58,11 @@ class LeadPlannerTest {
 
         cluster.down.add("n1");
         cluster.waitUntilGone();
-        assertThat(problems(cluster)).anyMatch(problem -> problem.contains("wait for the disk"));
+ assertThat(problems(cluster)).containsExactly("n1 is not answering");
+ giveRoomForLeads(cluster, "n2", 5.1);
+ giveRoomForLeads(cluster, "n3", 7.1);
+ cluster.report((_, _) -> List.of());
+ assertThat(problems(cluster)).anyMatch(problem -> problem.contains("wait for the disk"));
         cluster.settle();
         assertThat(problems(cluster)).containsExactly("n1 is not answering");
 
@@ -153,6 +161,23 @@ class LeadPlannerTest {
    assertThat(orders.stream().flatMap(List::stream).collect(groupingBy(node -> node, counting())).values()).containsOnly(24L);
  }
 
+ @ParameterizedTest
+ @ValueSource(ints = {0, 3})
+ void aNodeFourTimesAsLargeHoldsAndLeadsAtLeastThreeTimesAsMuch(int zones) {
+   PaperCluster cluster = new PaperCluster(12, zones);
+   cluster.sizes.put("n1", 4);
+   cluster.settle();
+
+   Topology topology = cluster.state.topology();
+ List<ToDoubleFunction<String>> loads = List.of(
+   node -> shareOf(topology, placement -> placement.target().getFirst().equals(node)),
+   node -> shareOf(topology, placement -> placement.heldBy(node)),
+   node -> topology.counters().stream().filter(placement -> placement.heldBy(node)).count());
+ // Each of three zones has one copy of everything, so a node can only take from those in its own.
+ List<String> others = IntStream.rangeClosed(2, 12).filter(node -> zones == 0 || node % 3 == 1).mapToObj(node -> "n" + node).toList();
+ assertThat(loads).allSatisfy(load -> assertThat(load.applyAsDouble("n1")).isGreaterThanOrEqualTo(3 * others.stream().mapToDouble(load).average().orElseThrow()));
+ }
+
  @Test void statusNamesANodeWithoutRoomToLoseAZone() {
         PaperCluster cluster = withFourLeadsEach(6);
         giveRoomForLeads(cluster, "n2", 5);
@@ -184,7 +209,11 @@ class LeadPlannerTest {
         cluster.spareMemory.put(node, MEMORY_BYTES / 32 + (long) (leads * MEMORY_BYTES / 16));
     }
 
-    private static List<String> leaders(PaperCluster cluster) {
+    private static double shareOf(Topology topology, Predicate<Placement> test) {
+   return topology.ledgers().stream().filter(shard -> test.test(shard.placement())).mapToDouble(LedgerShard::share).sum();
+ }
+
+ private static List<String> leaders(PaperCluster cluster) {
         return cluster.state.topology().ledgers().stream()
                 .map(shard -> shard.placement().target().getFirst())
                 .toList();
