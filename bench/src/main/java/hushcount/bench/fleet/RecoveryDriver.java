@@ -68,7 +68,8 @@ final class RecoveryDriver {
         Span span = Span.covering(Instant.now(), plan.end(start));
         Bookkeeper keeper = new Bookkeeper(sample, span);
         Nodes nodes = new Nodes(connection, Role.OPERATOR, 0);
-        List<RecoveryLoad> loads = new ArrayList<>();
+        threads.execute(() -> new RecoveryWatch(nodes).traceUntil(plan.end(start)));
+ List<RecoveryLoad> loads = new ArrayList<>();
         try (var probe =
                 new RecoveryLoad(connection, traffic, new Share(PRODUCERS, PRODUCERS + 1), keeper, probeWaits)) {
             for (int part = 0; part < PRODUCERS; part++) {
@@ -134,6 +135,7 @@ final class RecoveryDriver {
             Deadline.sleepUntil(plan.endOf(step));
             System.err.println(Instant.now() + " So far: "
                     + row(plan, step, seen.getLast()).json());
+ System.err.println("The probe's waits of over a second, by seconds since the fault: " + probeWaits.longOnes(step.watchedFrom(), step.at()));
         }
         for (Future<?> task : sending) {
             task.get();
