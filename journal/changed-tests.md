@@ -516,3 +516,13 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `ModelLedger` | A listener becomes heavy by plays, as in the product. |
 | `PeerCapacityTest` | A follower's backlog now slows the intake, where it stopped it. |
 | `PlacementReconcilerTest` | The cold copy's case asks `canRelieve`. |
+
+## Successors
+
+| Test | Change | Why |
+|---|---|---|
+| `FullNodesTest`, `LeadPlannerTest` | **Stricter.** Relief must leave no problem in `status`. Added nodes and a repair's headroom are checked for memory too. New: relief in the first round, no change for copies that are starting, and even leads after growth. | They were weaker than `FullMemoryTest` and `StoringPlannerTest`. The last check failed, and `LeadPlanner.passAlong` mends that. |
+| `FoldTest` | **Stricter.** H79's expected failure is back. Another case checks that the folds name the node that they cannot call, and lose nothing once it answers. | It was deleted while the wait remained. |
+| `LeadPlannerTest.theSurvivorsShare…` | One survivor now loses memory after the death. The helper's unusable memory is a 32nd, not an eighth. | Successors share the leads evenly, so the death alone makes nobody short, which it now also asserts. |
+| `SlotMemoryTest.leadersThatDoNotFit…` | The last leader bears the shortage, where all shared it | [The design changed](successors.md). |
+| `LedgerMachineTest.followersStayWarm…` | It watches the second node instead of the third, and demands that the third is cold | The same |
