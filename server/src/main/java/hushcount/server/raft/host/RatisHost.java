@@ -19,6 +19,7 @@ import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.ReplicaRewrite;
 import hushcount.server.raft.log.SnapshotFetcher;
 import hushcount.server.raft.log.StoredReplica;
+import hushcount.server.raft.run.AppenderThread;
 import hushcount.server.raft.run.RatisRun;
 import hushcount.server.raft.run.ReplicaParts;
 import hushcount.server.raft.run.Snapshotter;
@@ -52,6 +53,7 @@ public final class RatisHost implements RaftHost {
     private final RaftMetrics metrics;
     private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
+    private final AppenderThread appenders = new AppenderThread();
     private final Semaphore snapshotTurn = new Semaphore(1);
     private final Semaphore restoreTurns = new Semaphore(Environment.SYSTEM.processors());
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
@@ -120,7 +122,7 @@ public final class RatisHost implements RaftHost {
             if (adoptsCopies) {
                 gate.adoptCopy();
             }
-            var parts = new ReplicaParts(link, files, gate, snapshotter, pool, restoreTurns);
+            var parts = new ReplicaParts(link, files, gate, snapshotter, pool, appenders, restoreTurns);
             replica = new RatisReplica(parts, machine, view, copier, metrics);
             replicas.put(groupId, replica);
             replica.supervisor().start();
