@@ -1,0 +1,34 @@
+# Why large ledgers recovered so much more slowly than small ones
+
+## The problem
+
+With 0.1 GB led by each node, a kill cost 2.4 s ([ledger-recovery.md](ledger-recovery.md)). On six real one-core, 4 GiB machines with 1.3 to 1.7 GB each (ae53e75b, one run, 709,000 events a second),
+the waits were 90 s after a kill, 75 after saturation, 68 after a second fault, 99 after a power cut, 97 in a restart and 132 in a drain. Events waited 14 s with no fault, and each step's backlog ran into the next.
+
+These causes come from those logs and from reading the code. They were changed together, so no gain is known for one by itself.
+
+| Cause | Change |
+|---|---|
+| Halves of a split stay on the same three nodes. So a dead node's leads went to two heirs, in whatever parts the elections gave. Each needed at least 1.5 times its memory, and had 0.7 GB to open. | The controller gives a node's shards different *successors*, by trading followers between shards. A cold winner passes the lead to the successor. |
+| Slots had to leave an eighth of the machine free, beside a heap that garbage had grown to its limit. That left about 1.65 GB. | Leaders may use all but a 32nd, and the node collects before their slots take turns. |
+| A shortage was shared among all leads. Each then read at least a slot again for every round of events. | It falls on as few as possible. |
+| Leaders reserved a quarter more than they needed, so an heir never got the memory to warm up. | They reserve 4 MiB. |
+| A takeover strained the heir, which at once asked others to open its shards too. A planned hand-over warmed both followers. | Strain must last 10 s. The second in line waits 6 s. |
+| Both followers stayed warm if they could, and each paid for replaying. | Only the successor does. |
+| All of a node's shards split in the same minute, and each child opens from the files. | One a minute on each leader, and from a 16th of the memory instead of a tenth |
+| After a crash, 24 threads read all files through, just as the slots were being opened. In the first 30 s, opening got 1.8 s of the core, which was idle for 6.5. | One replica reads at a time. |
+
+## Options passed over
+
+None of these was measured.
+
+| Option | Why not |
+|---|---|
+| Many scattered shards from the start | A busy replica costs about 1% of a core, which small states would pay for nothing. Trading copies costs a few GB of copying, once in a cluster's life. |
+| Shorter election time-outs for the successor | It loses whenever its log is an entry shorter. A hand-over after the election works then too, and changes nothing in consensus. |
+| Judging each slot's events as soon as it is open | A batch spans all slots and is answered as a whole, so no wait would be shorter. |
+| A split's child takes over its parent's open slots | It would pass memory between two Raft groups' judges, to save about a second, seven times in a cluster's life. |
+| Ledgers start without the controller | The core is busy for 12.3 of the first 15 s, so starting them earlier would mostly reorder the work. |
+
+**What scattering costs.** With fixed triples, two failed nodes of six stop a shard in 6 of 15 cases. With scattered shards they nearly always do, though fewer shards each time. The same goes for three lost disks.
+Counter shards move freely already, and zones are respected.
