@@ -24,21 +24,23 @@ public record NodeReport(
         boolean diskNearlyFull,
         boolean diskFailed,
         ClockOffset clock,
-        Machine machine, NodeMemory memory, Space room,
+        Machine machine,
+        NodeMemory memory,
+        Space room,
         List<String> backlogs,
         List<String> sharedFiles,
         ControllerCopy controller,
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters,
         @Nullable FailedAudit failedAudit) {
-    /** @param diskBytes of its whole disk or quota, used or not */
- public record Machine(int processors, long diskBytes) {
-   /** One core and 32 GiB of disk. */
-   public static final Machine SMALL = new Machine(1, 32L << 30);
- }
+    /** Its cores, and the size of its whole disk or quota. */
+    public record Machine(int processors, long diskBytes) {
+        /** One core and 32 GiB of disk. */
+        public static final Machine SMALL = new Machine(1, 32L << 30);
+    }
 
- /**
- * The copy of the controller.
+    /**
+     * The copy of the controller.
      *
      * @param ready the node has one, which is past the restart gate and follows or leads
      * @param trouble why it cannot work, in words for the operator
@@ -143,7 +145,10 @@ public record NodeReport(
                 incompatibleCallers,
                 diskNearlyFull,
                 diskFailed,
-                clock, machine, memory, room,
+                clock,
+                machine,
+                memory,
+                room,
                 backlogs,
                 sharedFiles,
                 controller,

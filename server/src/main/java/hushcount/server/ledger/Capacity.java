@@ -22,7 +22,7 @@ final class Capacity {
     private final MemoryShares shares;
     private final LongSupplier listenerBytes;
     private final LongSupplier slotBytes;
- private final Footprint footprint;
+    private final Footprint footprint;
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
     private volatile long largestImageBytes;
@@ -32,7 +32,8 @@ final class Capacity {
     private volatile boolean hasDisk = true;
 
     /** @param slotBytes the part of the listeners' memory that can be given up at any time */
- Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes, LongSupplier slotBytes) { this.slotBytes = slotBytes;
+    Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes, LongSupplier slotBytes) {
+        this.slotBytes = slotBytes;
         this.env = env;
         this.listenerBytes = listenerBytes;
         shares = new MemoryShares(env.memoryBytes());
@@ -95,7 +96,9 @@ final class Capacity {
     /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */
     private NodeMemory memoryWith(long freedBytes) {
         long counters = counterBytes.getAsLong();
-        long spare = Math.min(mostListenerBytes, shares.listenersAndCounters() - counters) - listenerBytes.getAsLong() + freedBytes;
+        long spare = Math.min(mostListenerBytes, shares.listenersAndCounters() - counters)
+                - listenerBytes.getAsLong()
+                + freedBytes;
         // Scaled to the tables' limit, so that both warn at the same share of theirs.
         double countersLeft =
                 countersHaveRoom.getAsBoolean() ? 1 - (double) counters / shares.countersBeforeRefusing() : 0;

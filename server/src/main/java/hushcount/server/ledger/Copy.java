@@ -1,7 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.leader.Heirs;
-import java.time.Duration;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.LedgerTrouble;
@@ -10,6 +8,7 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
 import hushcount.server.admin.Space;
+import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
@@ -30,6 +29,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class Copy implements FeedServer.Source {
 
     /** After a power cut, a shard's nodes are ready within about this time of each other. */
- private static final long COLD_WINNER_NANOS = Duration.ofSeconds(8).toNanos();
+    private static final long COLD_WINNER_NANOS = Duration.ofSeconds(8).toNanos();
 
- final UpgradingMachine machine;
+    final UpgradingMachine machine;
     final Replica replica;
     final Proposer proposer;
     final Throttle throttle;
@@ -52,7 +52,7 @@ final class Copy implements FeedServer.Source {
     volatile LedgerShard shard;
 
     private long followedNanos;
- private final RescueProof rescueProof = new RescueProof();
+    private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
 
     Copy(
@@ -66,7 +66,7 @@ final class Copy implements FeedServer.Source {
         this.machine = machine;
         this.replica = replica;
         this.followedNanos = env.nanoTime();
- this.throttle = new Throttle(env);
+        this.throttle = new Throttle(env);
         this.proposer = new Proposer(env, replica, machine.logOn(replica), wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
@@ -142,18 +142,18 @@ final class Copy implements FeedServer.Source {
     }
 
     /** Whether it has only just been elected, and has not been warm since. One thread must ask this often, also while it follows. */
- boolean isColdWinner(long nowNanos) {
-   if (!replica.isLeader()) {
-     followedNanos = nowNanos;
-     return false;
-   }
-   if (machine.warmth() == Heirs.Warmth.WARM) {
-     followedNanos = nowNanos - COLD_WINNER_NANOS;
-   }
-   return machine.isLarge() && nowNanos - followedNanos < COLD_WINNER_NANOS;
- }
+    boolean isColdWinner(long nowNanos) {
+        if (!replica.isLeader()) {
+            followedNanos = nowNanos;
+            return false;
+        }
+        if (machine.warmth() == Heirs.Warmth.WARM) {
+            followedNanos = nowNanos - COLD_WINNER_NANOS;
+        }
+        return machine.isLarge() && nowNanos - followedNanos < COLD_WINNER_NANOS;
+    }
 
- CopyBacklog backlog() {
+    CopyBacklog backlog() {
         return machine.backlog(machine.keepsStateInFiles() ? replica.unappliedBytes() : 0);
     }
 

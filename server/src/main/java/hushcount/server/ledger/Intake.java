@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import java.util.concurrent.atomic.AtomicLong;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.EventBatch;
@@ -9,6 +8,7 @@ import hushcount.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 
 /** Takes producers' requests apart for this node's copies, and puts their answers together. */
@@ -29,8 +29,9 @@ final class Intake {
             LedgerReplicas replicas,
             Lease lease,
             BiPredicate<Copy, EventBatch> hasRoom,
-            LedgerMetrics metrics, long mostUnansweredBytes) {
- this.mostUnansweredBytes = mostUnansweredBytes;
+            LedgerMetrics metrics,
+            long mostUnansweredBytes) {
+        this.mostUnansweredBytes = mostUnansweredBytes;
         this.cluster = cluster;
         this.copies = copies;
         this.replicas = replicas;
@@ -42,15 +43,18 @@ final class Intake {
     CompletableFuture<byte[]> answer(byte[] request) {
         List<CompletableFuture<Ingest.Outcome>> outcomes;
         boolean fitsHeap = unansweredBytes.get() < mostUnansweredBytes;
- try { outcomes = Ingest.decodeRequest(request).stream().map(part -> answer(part, fitsHeap)).toList();
+        try {
+            outcomes = Ingest.decodeRequest(request).stream()
+                    .map(part -> answer(part, fitsHeap))
+                    .toList();
         } catch (MalformedException e) {
             return CompletableFuture.failedFuture(e);
         }
         // A part that waits keeps its whole request in the heap.
- int bytes = request.length;
- unansweredBytes.addAndGet(bytes);
- return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
- .whenComplete((_, _) -> unansweredBytes.addAndGet(-bytes))
+        int bytes = request.length;
+        unansweredBytes.addAndGet(bytes);
+        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> unansweredBytes.addAndGet(-bytes))
                 .thenApply(_ -> {
                     List<Ingest.Outcome> all = outcomes.stream()
                             .map(outcome -> withinLease(outcome.join()))
@@ -69,7 +73,8 @@ final class Intake {
         Copy copy = copies.get(part.shard());
         View view = cluster.current();
         if (copy != null) {
-            return copy.ingest(part.batch(), fitsHeap && lease.holds() && copy.mayJudge(view) && hasRoom.test(copy, part.batch()));
+            return copy.ingest(
+                    part.batch(), fitsHeap && lease.holds() && copy.mayJudge(view) && hasRoom.test(copy, part.batch()));
         }
         boolean starting = view == null || replicas.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());

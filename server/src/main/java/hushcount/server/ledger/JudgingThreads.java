@@ -1,14 +1,14 @@
 package hushcount.server.ledger;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.atomic.AtomicInteger;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** The threads that a node's shards share for judging, and for the reads that judging waits for. */
 final class JudgingThreads implements AutoCloseable {
@@ -35,7 +35,7 @@ final class JudgingThreads implements AutoCloseable {
         judges = env.pool("ledger-judge", Urgency.VERDICT, judging);
         lookUps = env.pool("ledger-look-up", Urgency.VERDICT, LOOK_UP_THREADS);
         // An opening waits for the disk about as long as it computes.
- awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, 2 * judging);
+        awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, 2 * judging);
         spareOpenings = env.pool("ledger-warm", Urgency.BULK, 1);
     }
 

@@ -25,7 +25,7 @@ final class Leads implements AutoCloseable {
     private static final Duration LONGEST_REST = Duration.ofMillis(250);
 
     private final Environment env;
- private final String self;
+    private final String self;
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
@@ -46,7 +46,7 @@ final class Leads implements AutoCloseable {
             Capacity capacity,
             Lease lease) {
         this.env = env;
- self = peers.self();
+        self = peers.self();
         this.cluster = cluster;
         this.clock = clock;
         this.copies = copies;
@@ -103,14 +103,16 @@ final class Leads implements AutoCloseable {
         long restNanos = LONGEST_REST.toNanos();
         for (Copy copy : copies.values()) {
             boolean isColdWinner = copy.isColdWinner(env.nanoTime());
- boolean leads = copy.replica.isLeader();
+            boolean leads = copy.replica.isLeader();
             Proposer.Orders orders = leads ? ordersFor(copy) : null;
             Standing standing = copy.machine.standing();
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
                 boolean takesEvents = capacity.hasDisk() && lease.holds() && capacity.hasMemory();
-                if (isColdWinner && takesEvents) { copy.reconciler.deferToPreferred(copy.shard); } else if (copy.proposer.isStrained() || !takesEvents) {
+                if (isColdWinner && takesEvents) {
+                    copy.reconciler.deferToPreferred(copy.shard);
+                } else if (copy.proposer.isStrained() || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
             } else {

@@ -1,7 +1,5 @@
 package hushcount.server.ledger;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.catalogue.FrozenCatalogues;
@@ -41,6 +39,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Joins a copy of a shard to Raft and the disk. Applying an entry takes its effects to the files and its rows
@@ -212,12 +212,12 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     /** Whether events would notice the time that its slots take to open. */
- boolean isLarge() {
-   Loaded state = loaded;
-   return state != null && state.judge.neededBytes() > SMALL_SHARD_BYTES;
- }
+    boolean isLarge() {
+        Loaded state = loaded;
+        return state != null && state.judge.neededBytes() > SMALL_SHARD_BYTES;
+    }
 
- Heirs.Warmth warmth() {
+    Heirs.Warmth warmth() {
         Loaded state = loaded;
         if (state != null && hasAllowance() && !state.judge.isWarm()) {
             return Heirs.Warmth.WARMING;
@@ -288,7 +288,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     @Override
     public byte[] apply(long index, byte[] bytes) throws IOException {
- workOffDebt(current());
+        workOffDebt(current());
         lock.lock();
         try {
             check();
@@ -521,8 +521,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
      */
     private void workOffDebt(Loaded state) {
         try {
-            boolean mustWrite = state.files.pendingBytes() >= setting.limits.files().runBytes() / 4
-                    && surroundings.hasTooMuchUnwritten();
+            boolean mustWrite =
+                    state.files.pendingBytes() >= setting.limits.files().runBytes() / 4
+                            && surroundings.hasTooMuchUnwritten();
             if (mustWrite) {
                 state.files.writePending();
             }

@@ -1,7 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.store.MemoryShares;
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
@@ -24,6 +22,8 @@ import hushcount.server.shuffle.feed.PeerFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.HeapShares;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
@@ -141,7 +141,13 @@ public final class LedgerService implements AutoCloseable {
                 leads::wake);
         sweeper = new OlderDaySweeper(env, raft, replicas, remembered, upgrade.forErasers(genesis));
         intake = new Intake(
-                cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()), new HeapShares(env.maxHeapBytes()).requests());
+                cluster,
+                copies,
+                replicas,
+                lease,
+                this::hasRoom,
+                new LedgerMetrics(registry, copies.values()),
+                new HeapShares(env.maxHeapBytes()).requests());
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -177,7 +183,7 @@ public final class LedgerService implements AutoCloseable {
     /** See {@link NodeReport#room}. */
     public Space room() {
         long lentBytes = new MemoryShares(env.memoryBytes()).lentToLeaders();
- return new Space(Math.max(0, capacity.slotBudgetBytes() - lentBytes), capacity.diskRoomBytes());
+        return new Space(Math.max(0, capacity.slotBudgetBytes() - lentBytes), capacity.diskRoomBytes());
     }
 
     /** The memory that this node's copies take for their listeners. */
@@ -276,13 +282,13 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private boolean isSuccessor(Copy copy) {
-   return copy.shard.placement().target().indexOf(self) == 1;
- }
+        return copy.shard.placement().target().indexOf(self) == 1;
+    }
 
- private Duration keepUp() throws IOException, InterruptedException {
+    private Duration keepUp() throws IOException, InterruptedException {
         measure();
         collectIfLeadersAreShort();
- machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
+        machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -308,19 +314,24 @@ public final class LedgerService implements AutoCloseable {
     }
 
     /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */
- private void collectIfLeadersAreShort() {
-   long ledBytes = copies.values().stream().filter(copy -> copy.replica.isLeader()).mapToLong(copy -> copy.machine.neededBytes()).sum();
-   if (ledBytes > Math.max(0, capacity.slotBudgetBytes())) {
-     capacity.makeRoomForLoad();
-     measure();
-   }
- }
+    private void collectIfLeadersAreShort() {
+        long ledBytes = copies.values().stream()
+                .filter(copy -> copy.replica.isLeader())
+                .mapToLong(copy -> copy.machine.neededBytes())
+                .sum();
+        if (ledBytes > Math.max(0, capacity.slotBudgetBytes())) {
+            capacity.makeRoomForLoad();
+            measure();
+        }
+    }
 
- private long slotBytes() {
-   return copies.values().stream().mapToLong(copy -> copy.machine.slotBytes()).sum();
- }
+    private long slotBytes() {
+        return copies.values().stream()
+                .mapToLong(copy -> copy.machine.slotBytes())
+                .sum();
+    }
 
- private LongSummaryStatistics copyBytes() {
+    private LongSummaryStatistics copyBytes() {
         return copies.values().stream()
                 .mapToLong(copy -> copy.machine.listenerBytes())
                 .summaryStatistics();
@@ -401,12 +412,12 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
- public boolean hasTooMuchUnwritten() {
-   return machines.hasTooMuchUnwritten();
- }
+        public boolean hasTooMuchUnwritten() {
+            return machines.hasTooMuchUnwritten();
+        }
 
- @Override
- public void auditFailed(FailedAudit failure) {
+        @Override
+        public void auditFailed(FailedAudit failure) {
             auditAlarm.raise(failure);
             cluster.reportSoon();
             auditAlarm.save();

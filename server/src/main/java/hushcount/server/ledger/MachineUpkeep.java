@@ -1,18 +1,14 @@
 package hushcount.server.ledger;
 
-import java.util.Comparator;
-import hushcount.server.store.MemoryShares;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.Heirs.Warmth;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
+import hushcount.server.store.HeapShares;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.ClusterView;
-import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Worker;
 import java.io.IOException;
@@ -20,8 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's {@link LedgerMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class MachineUpkeep implements AutoCloseable {
@@ -47,7 +46,7 @@ final class MachineUpkeep implements AutoCloseable {
     private int firstDayWithoutCopies;
 
     private volatile @Nullable Thread upkeepThread;
- private int sweptDay;
+    private int sweptDay;
     private long sweptNanos;
 
     /** Starts at once. The collection is a live view. */
@@ -84,24 +83,27 @@ final class MachineUpkeep implements AutoCloseable {
     }
 
     /**
- * @param isHeir whether a follower is about to lead
- * @param isSuccessor whether it would lead if the leader failed. No other follower is kept warm, since that costs processor time.
- */
- void divideMemory(long budgetBytes, Predicate<Copy> isHeir, Predicate<Copy> isSuccessor, boolean isAtEase) {
+     * @param isHeir whether a follower is about to lead
+     * @param isSuccessor whether it would lead if the leader failed. No other follower is kept warm, since that costs processor time.
+     */
+    void divideMemory(long budgetBytes, Predicate<Copy> isHeir, Predicate<Copy> isSuccessor, boolean isAtEase) {
         rankUpkeep();
- boolean hasTime = isAtEase
+        boolean hasTime = isAtEase
                 && copies.stream()
                         .noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
                                 || ((copy.replica.isLeader() || isHeir.test(copy))
                                         && copy.machine.warmth() == Warmth.WARMING));
         List<LedgerMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
-        
+
         // If the leaders do not all fit, those that only stand in for another node are the ones to take turns.
- for (Copy copy : copies.stream().sorted(Comparator.comparing(isHeir.negate()::test)).toList()) { LedgerMachine machine = copy.machine;
+        for (Copy copy : copies.stream()
+                .sorted(Comparator.comparing(isHeir.negate()::test))
+                .toList()) {
+            LedgerMachine machine = copy.machine;
             machines.add(machine);
-            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy), isSuccessor.test(copy), hasTime), machine.neededBytes()));
-            
+            claims.add(new SlotMemory.Claim(
+                    rankOf(copy, isHeir.test(copy), isSuccessor.test(copy), hasTime), machine.neededBytes()));
         }
         long[] allowances = SlotMemory.divide(budgetBytes, new MemoryShares(env.memoryBytes()).lentToLeaders(), claims);
         for (int at = 0; at < allowances.length; at++) {
@@ -168,7 +170,7 @@ final class MachineUpkeep implements AutoCloseable {
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
     private Duration tendFiles() throws IOException {
         upkeepThread = Thread.currentThread();
- rankUpkeep();
+        rankUpkeep();
         boolean mayBeMore = false;
         IOException failure = null;
         for (Copy copy : copies) {

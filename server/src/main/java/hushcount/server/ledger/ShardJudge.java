@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
@@ -14,6 +13,7 @@ import hushcount.server.ledger.protocol.Position;
 import hushcount.server.ledger.protocol.Request;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.raft.NotLeaderException;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClockOffset;
 import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
@@ -25,7 +25,6 @@ import java.util.concurrent.Executor;
 
 /** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
 final class ShardJudge {
-    
 
     /** What it needs of its machine. */
     interface Owner {
@@ -46,7 +45,7 @@ final class ShardJudge {
 
     private final Environment env;
     private final HeapShares heap;
- private final int shard;
+    private final int shard;
     private final Owner owner;
     private final JudgingThreads threads;
     private final Executor judge;
@@ -65,7 +64,7 @@ final class ShardJudge {
             Limits limits,
             Commit first) {
         this.env = env;
- this.heap = new HeapShares(env.maxHeapBytes());
+        this.heap = new HeapShares(env.maxHeapBytes());
         this.shard = shard;
         this.owner = owner;
         this.threads = threads;
@@ -169,19 +168,21 @@ final class ShardJudge {
                 case SPARE_OPENING -> threads.openings(false);
             };
             int spare = kind == Task.Kind.SPARE_OPENING ? 1 : 0;
- threads.spareOpeningCount.addAndGet(spare);
- reader.execute(() -> { task.run(); threads.spareOpeningCount.addAndGet(-spare);
+            threads.spareOpeningCount.addAndGet(spare);
+            reader.execute(() -> {
+                task.run();
+                threads.spareOpeningCount.addAndGet(-spare);
                 post(task::finish);
             });
         }
 
         @Override
- public long heapForSpareOpening() {
-   return heap.effectsForOpenings() / Math.max(1, threads.spareOpeningCount.get());
- }
+        public long heapForSpareOpening() {
+            return heap.effectsForOpenings() / Math.max(1, threads.spareOpeningCount.get());
+        }
 
- @Override
- public void filesFailed(IOException cause) {
+        @Override
+        public void filesFailed(IOException cause) {
             fail(cause);
         }
 

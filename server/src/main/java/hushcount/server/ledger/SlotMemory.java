@@ -12,9 +12,9 @@ final class SlotMemory {
     private static final long LEAST_GROWTH_BYTES = 4 << 20;
 
     /** About the largest slot. */
- private static final long SECOND_SLOT_BYTES = 40 << 20;
+    private static final long SECOND_SLOT_BYTES = 40 << 20;
 
- /** In the order in which they are served. */
+    /** In the order in which they are served. */
     enum Rank {
         LEADER,
         /** A follower that is about to lead, and has an allowance already. */
@@ -41,11 +41,11 @@ final class SlotMemory {
     private SlotMemory() {}
 
     /**
- * Returns each claim's allowance.
- *
- * @param lentBytes the part of the budget that is only for leaders and heirs
- */
- static long[] divide(long budgetBytes, long lentBytes, List<Claim> claims) {
+     * Returns each claim's allowance.
+     *
+     * @param lentBytes the part of the budget that is only for leaders and heirs
+     */
+    static long[] divide(long budgetBytes, long lentBytes, List<Claim> claims) {
         long[] allowances = new long[claims.size()];
         long wantedByLeaders = claims.stream()
                 .filter(Claim::leads)
@@ -56,7 +56,9 @@ final class SlotMemory {
         for (Rank rank : EnumSet.range(Rank.WARM_HEIR, Rank.COLD)) {
             for (int at = 0; at < allowances.length; at++) {
                 Claim claim = claims.get(at);
-                if (claim.rank == rank && claim.wantedBytes() * (rank == Rank.COLD ? 2 : 1) <= left - (rank.compareTo(Rank.HEIR) > 0 ? lentBytes : 0)) {
+                if (claim.rank == rank
+                        && claim.wantedBytes() * (rank == Rank.COLD ? 2 : 1)
+                                <= left - (rank.compareTo(Rank.HEIR) > 0 ? lentBytes : 0)) {
                     allowances[at] = claim.wantedBytes();
                     left -= allowances[at];
                 }
@@ -72,7 +74,8 @@ final class SlotMemory {
      */
     private static void divideAmongLeaders(long budgetBytes, List<Claim> claims, long[] allowances) {
         List<Claim> leaders = claims.stream().filter(Claim::leads).toList();
-        long surplus = budgetBytes - leaders.stream().mapToLong(Claim::neededBytes).sum();
+        long surplus =
+                budgetBytes - leaders.stream().mapToLong(Claim::neededBytes).sum();
         long left = budgetBytes;
         for (int at = 0; at < allowances.length; at++) {
             if (claims.get(at).leads()) {

@@ -61,7 +61,7 @@ public final class Services implements AutoCloseable {
     private final RaftHost raft;
     private final SampledClock wallClock;
     private final int processors;
- private final DiskProbe diskProbe;
+    private final DiskProbe diskProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
     final RosterKeeper rosters;
@@ -100,7 +100,7 @@ public final class Services implements AutoCloseable {
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         processors = env.processors();
- diskProbe = new DiskProbe(env, data.resolve("probe"));
+        diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
@@ -184,7 +184,9 @@ public final class Services implements AutoCloseable {
                 incompatibleCallers,
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
-                clockOffset(), new NodeReport.Machine(processors, disk.totalBytes()), ledger.memory(),
+                clockOffset(),
+                new NodeReport.Machine(processors, disk.totalBytes()),
+                ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),
                 soundSharedFiles(),

@@ -17,7 +17,7 @@ public final class DiskGuard {
 
     private final LongSupplier freeBytes;
     private final LongSupplier reserveBytes;
- private final long totalBytes;
+    private final long totalBytes;
     private final Map<Object, Long> claimedBytes = new HashMap<>();
     private volatile long furtherReserveBytes;
 
@@ -25,7 +25,8 @@ public final class DiskGuard {
         this(freeBytes, () -> reserveBytes, Long.MAX_VALUE);
     }
 
-    private DiskGuard(LongSupplier freeBytes, LongSupplier reserveBytes, long totalBytes) { this.totalBytes = totalBytes;
+    private DiskGuard(LongSupplier freeBytes, LongSupplier reserveBytes, long totalBytes) {
+        this.totalBytes = totalBytes;
         this.freeBytes = freeBytes;
         this.reserveBytes = reserveBytes;
     }
@@ -35,7 +36,8 @@ public final class DiskGuard {
         DiskSpace space = new DiskSpace(directory);
         return new DiskGuard(
                 space::usableBytes,
-                () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR), space.now().totalBytes());
+                () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR),
+                space.now().totalBytes());
     }
 
     /** For a disk that never fills. */
@@ -107,9 +109,11 @@ public final class DiskGuard {
     }
 
     /** Of the disk or its quota, when the node started. */
- public long totalBytes() { return totalBytes; }
+    public long totalBytes() {
+        return totalBytes;
+    }
 
- public long freeBytes() {
+    public long freeBytes() {
         return freeBytes.getAsLong();
     }
 }

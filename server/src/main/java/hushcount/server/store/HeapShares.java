@@ -11,9 +11,11 @@ public record HeapShares(long heap) {
     }
 
     /** Logged entries that a slow follower or machine has yet to take. The rest are read back from the disk. */
- public long cachedEntries() { return heap / 12; }
+    public long cachedEntries() {
+        return heap / 12;
+    }
 
- /** Effects that are in no file yet. Beyond it a copy writes its own before it applies more. */
+    /** Effects that are in no file yet. Beyond it a copy writes its own before it applies more. */
     public long unwrittenEffects() {
         return heap / 8;
     }

@@ -87,12 +87,12 @@ public final class PaperCluster {
     public final Map<String, Long> spareMemory = new HashMap<>();
 
     /** For each node named, how many times as much it has of cores, memory and disk. */
- public final Map<String, Integer> sizes = new HashMap<>();
+    public final Map<String, Integer> sizes = new HashMap<>();
 
-/** What each counter copy takes of that memory. */
- public long counterCopyBytes;
+    /** What each counter copy takes of that memory. */
+    public long counterCopyBytes;
 
-/** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
+    /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
     public final Map<String, Long> diskLimits = new HashMap<>();
 
     /** The memory that a ledger's leader needs. Every copy takes {@link #SHARD_BYTES} of disk. */
@@ -196,9 +196,17 @@ public final class PaperCluster {
         for (NodeAddress address : topology.roster().nodes()) {
             String node = address.id();
             if (!down.contains(node)) {
-                long counterBytes = counterCopyBytes == 0 ? 0 : counterCopyBytes * topology.counters().stream().filter(placement -> placement.heldBy(node)).count();
- int size = sizes.getOrDefault(node, 1);
- NodeMemory memory = new NodeMemory(size * MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes, counterBytes);
+                long counterBytes = counterCopyBytes == 0
+                        ? 0
+                        : counterCopyBytes
+                                * topology.counters().stream()
+                                        .filter(placement -> placement.heldBy(node))
+                                        .count();
+                int size = sizes.getOrDefault(node, 1);
+                NodeMemory memory = new NodeMemory(
+                        size * MEMORY_BYTES,
+                        spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes,
+                        counterBytes);
                 nodeReports.hear(
                         new NodeReport(
                                 node,
@@ -206,7 +214,9 @@ public final class PaperCluster {
                                 List.of(),
                                 fullDisks.contains(node),
                                 failedDisks.contains(node),
-                                ClockOffset.NONE, new NodeReport.Machine(size, size * (32L << 30)), memory,
+                                ClockOffset.NONE,
+                                new NodeReport.Machine(size, size * (32L << 30)),
+                                memory,
                                 crowded.contains(node)
                                         ? Space.NONE
                                         : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),

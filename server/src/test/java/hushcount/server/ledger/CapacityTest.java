@@ -20,6 +20,7 @@ class CapacityTest {
 
     @Test
     void tablesThatCannotGiveWayFillTheNode() {
-        assertThat(new Capacity(Environment.SYSTEM, DiskGuard.none(), () -> JUST_OVER, () -> 0).hasMemory()).isFalse();
+        assertThat(new Capacity(Environment.SYSTEM, DiskGuard.none(), () -> JUST_OVER, () -> 0).hasMemory())
+                .isFalse();
     }
 }

@@ -118,14 +118,15 @@ class LedgerMachineTest {
         try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
             until(() -> leads(ledgers, "a"));
- LedgerService follower = ledgers.on("b");
+            LedgerService follower = ledgers.on("b");
             until(() -> follower.listenerBytes() > 0);
 
             follower.shareMemory(() -> 0, () -> false);
             until(() -> follower.listenerBytes() == 0);
             assertAcknowledged(ledgers, 1, plays(2, HORIZON));
 
-            follower.shareMemory(() -> 0, () -> true); until(() -> follower.listenerBytes() > 0 && ledgers.on("c").listenerBytes() == 0);
+            follower.shareMemory(() -> 0, () -> true);
+            until(() -> follower.listenerBytes() > 0 && ledgers.on("c").listenerBytes() == 0);
         }
     }
 

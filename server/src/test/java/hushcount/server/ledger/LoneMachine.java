@@ -27,15 +27,17 @@ import java.util.function.Consumer;
 /** A leader's machine without Raft. */
 final class LoneMachine implements VerdictContract.Shard {
     final LedgerMachine machine;
- volatile boolean hasTooMuchUnwritten;
+    volatile boolean hasTooMuchUnwritten;
 
     private final JudgingThreads threads = new JudgingThreads(Environment.SYSTEM);
     private final Proposer.Log log;
 
     /** @param outbox gets the chunks that a follower makes of the same entries */
     LoneMachine(Path directory, Origin origin, Consumer<Chunk> outbox) {
- 
-        var surroundings = stub(LedgerMachine.Surroundings.class, (_, method, _) -> method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null);
+
+        var surroundings = stub(
+                LedgerMachine.Surroundings.class,
+                (_, method, _) -> method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null);
         var leader = new LedgerMachine(new LedgerMachine.Setting(
                 Environment.SYSTEM, GENESIS, origin, 1, directory, surroundings, threads, LedgerLimits.DEFAULT));
         machine = leader;

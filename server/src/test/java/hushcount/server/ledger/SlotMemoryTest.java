@@ -34,23 +34,24 @@ class SlotMemoryTest {
         Claim heir = new Claim(Rank.HEIR, GB);
         long wanted = heir.wantedBytes();
 
-        assertThat(SlotMemory.divide(3 * GB, GB, List.of(WARM, LEADER, heir))).containsExactly(0, 3 * GB - wanted, wanted);
+        assertThat(SlotMemory.divide(3 * GB, GB, List.of(WARM, LEADER, heir)))
+                .containsExactly(0, 3 * GB - wanted, wanted);
         assertThat(SlotMemory.divide(3 * GB, GB, List.of(heir, LEADER, new Claim(Rank.WARM_HEIR, GB))))
                 .containsExactly(0, 3 * GB - wanted, wanted);
     }
 
     @Test
     void leadersThatDoNotFitGetAllThereIsAndOnlyTheLastTakesTurns() {
- long[] allowances = SlotMemory.divide(3 * GB / 2, GB, List.of(WARM, LEADER, LEADER));
+        long[] allowances = SlotMemory.divide(3 * GB / 2, GB, List.of(WARM, LEADER, LEADER));
 
- assertThat(allowances[0]).isZero();
- assertThat(allowances[1]).isBetween(GB + 1, GB + GB / 100);
- assertThat(allowances[1] + allowances[2]).isEqualTo(3 * GB / 2);
- assertThat(SlotMemory.divide(-GB, GB, List.of(WARM, LEADER))).containsExactly(0, 0);
- }
+        assertThat(allowances[0]).isZero();
+        assertThat(allowances[1]).isBetween(GB + 1, GB + GB / 100);
+        assertThat(allowances[1] + allowances[2]).isEqualTo(3 * GB / 2);
+        assertThat(SlotMemory.divide(-GB, GB, List.of(WARM, LEADER))).containsExactly(0, 0);
+    }
 
- @Test
- void aFollowerBorrowsNothing() {
-   assertThat(SlotMemory.divide(3 * GB, GB, List.of(WARM, LEADER))).containsExactly(0, 3 * GB);
- }
+    @Test
+    void aFollowerBorrowsNothing() {
+        assertThat(SlotMemory.divide(3 * GB, GB, List.of(WARM, LEADER))).containsExactly(0, 3 * GB);
+    }
 }

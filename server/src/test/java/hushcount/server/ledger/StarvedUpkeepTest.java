@@ -4,10 +4,10 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.Entry;
-import hushcount.formats.Minutes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,6 +50,7 @@ class StarvedUpkeepTest {
                 .mapToObj(number -> new Event(number / 20, number * 0x9e3779b97f4a7c15L, NOW, "t" + number % 20))
                 .toArray(Event[]::new);
         sent += EVENTS_AN_ENTRY;
-        shard.apply(new Entry(List.of(Fixtures.rules(DAY, new Caps(100, 2, 0))), NOW, 0, List.of(Fixtures.batch(events))));
+        shard.apply(
+                new Entry(List.of(Fixtures.rules(DAY, new Caps(100, 2, 0))), NOW, 0, List.of(Fixtures.batch(events))));
     }
 }

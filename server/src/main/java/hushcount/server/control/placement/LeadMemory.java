@@ -1,9 +1,9 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.store.MemoryShares;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import java.util.HashMap;
@@ -70,7 +70,8 @@ public final class LeadMemory {
         return nodeReports
                         .report(node)
                         .filter(report -> report.room().memoryBytes() > 0)
- .map(report -> report.room().memoryBytes() + new MemoryShares(report.memory().shareBytes()).lentToLeaders())
+                        .map(report -> report.room().memoryBytes()
+                                + new MemoryShares(report.memory().shareBytes()).lentToLeaders())
                         .orElse(0L)
                 - ledBytes.getOrDefault(node, 0L);
     }
@@ -85,7 +86,9 @@ public final class LeadMemory {
         List<String> heirs =
                 members.stream().filter(fails.negate().and(nodeReports::up)).toList();
         if (2 * heirs.size() > members.size()) {
-            inheritedBytes.computeIfAbsent(heirs.getFirst(), _ -> new HashMap<>()).merge(failure, nodeReports.leadBytes(shard), Long::sum);
+            inheritedBytes
+                    .computeIfAbsent(heirs.getFirst(), _ -> new HashMap<>())
+                    .merge(failure, nodeReports.leadBytes(shard), Long::sum);
         }
     }
 

@@ -31,14 +31,15 @@ final class Loads {
     private final Map<Integer, Map<String, NavigableSet<Node>>> zonesByCell = new HashMap<>();
     private final Map<String, String> zones = new HashMap<>();
     private final Cells cells;
- private final NodeSizes sizes;
+    private final NodeSizes sizes;
 
     /** Without regard to cells. */
     Loads(List<NodeAddress> usable) {
         this(usable, Cells.single(usable), NodeSizes.EQUAL);
     }
 
-    Loads(List<NodeAddress> usable, Cells cells, NodeSizes sizes) { this.sizes = sizes;
+    Loads(List<NodeAddress> usable, Cells cells, NodeSizes sizes) {
+        this.sizes = sizes;
         this.cells = cells;
         cells.roster().nodes().forEach(node -> zones.put(node.id(), node.zone()));
         usable.forEach(node -> put(new Node(node.id(), cells.cellOf(node.id()), node.zone(), nodes.size(), 0)));
@@ -54,15 +55,15 @@ final class Loads {
     }
 
     /** Whether the second node would be less loaded with that weight than the first is now. */
- boolean isEvenerAfterMoving(double weight, String from, String to) {
-   return with(to, weight) < of(from) - TOLERANCE;
- }
+    boolean isEvenerAfterMoving(double weight, String from, String to) {
+        return with(to, weight) < of(from) - TOLERANCE;
+    }
 
- double with(String id, double weight) {
-   return of(id) + weight / sizes.of(id);
- }
+    double with(String id, double weight) {
+        return of(id) + weight / sizes.of(id);
+    }
 
- /** Does nothing for a node that is not usable. */
+    /** Does nothing for a node that is not usable. */
     void add(String id, double weight) {
         Node node = nodes.get(id);
         if (node != null) {

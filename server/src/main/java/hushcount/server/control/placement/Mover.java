@@ -68,7 +68,9 @@ final class Mover {
      */
     Mover(
             List<NodeAddress> usable,
-            Cells cells, NodeSizes sizes, NodeReports nodeReports,
+            Cells cells,
+            NodeSizes sizes,
+            NodeReports nodeReports,
             RoomForecast forecast,
             Predicate<String> unwanted,
             int copies,
@@ -219,25 +221,24 @@ final class Mover {
     }
 
     /** Whether no copy is coming to the node or leaving it. */
- boolean isIdle(String node) {
-   return !arrivals.containsKey(node) && !departures.containsKey(node);
- }
+    boolean isIdle(String node) {
+        return !arrivals.containsKey(node) && !departures.containsKey(node);
+    }
 
- /** Whether a node could take a member's place now, at no cost to the shard's zones or its cell. */
- boolean mayReplace(Placement placement, String from, String to, Cargo cargo) {
-   List<String> staying = without(placement.target(), from);
-   return !placement.heldBy(to) && isIdle(to)
-     && loads.isUsable(to)
-     && cells.cellOf(to) == cells.cellOf(from)
-     && loads.sharingZone(to, staying) <= loads.sharingZone(from, staying)
-     && isSteady(placement)
-     && !nodeReports.isSlowNewcomer(to)
-     && forecast.fitsEasily(to, cargo.needed());
- }
+    /** Whether a node could take a member's place now, at no cost to the shard's zones or its cell. */
+    boolean mayReplace(Placement placement, String from, String to, Cargo cargo) {
+        List<String> staying = without(placement.target(), from);
+        return !placement.heldBy(to)
+                && isIdle(to)
+                && loads.isUsable(to)
+                && cells.cellOf(to) == cells.cellOf(from)
+                && loads.sharingZone(to, staying) <= loads.sharingZone(from, staying)
+                && isSteady(placement)
+                && !nodeReports.isSlowNewcomer(to)
+                && forecast.fitsEasily(to, cargo.needed());
+    }
 
- 
-
- /** The move of one more copy into a cell, if one costs the shard no zone. */
+    /** The move of one more copy into a cell, if one costs the shard no zone. */
     private Optional<Move> intoCell(List<String> members, int cell, Cargo cargo) {
         return members.stream()
                 .filter(from -> cells.cellOf(from) != cell)
@@ -266,12 +267,15 @@ final class Mover {
                 || placement.members().stream().anyMatch(node -> sources.getOrDefault(node, 0) >= throttle.sources())) {
             return placement;
         }
-        return begin(placement, Stream.concat(move.staying().stream(), Stream.of(move.to())).toList(), cargo);
- }
+        return begin(
+                placement,
+                Stream.concat(move.staying().stream(), Stream.of(move.to())).toList(),
+                cargo);
+    }
 
- /** Counts a move to those nodes as under way. */
- Placement begin(Placement placement, List<String> target, Cargo cargo) {
- Placement moving = new Placement(placement.members(), target);
+    /** Counts a move to those nodes as under way. */
+    Placement begin(Placement placement, List<String> target, Cargo cargo) {
+        Placement moving = new Placement(placement.members(), target);
         placement.target().forEach(node -> loads.add(node, -cargo.weight()));
         cellLoads.add(placement, -cargo.weight());
         count(moving, cargo);

@@ -18,7 +18,7 @@ public final class NodePool {
     private final List<NodeAddress> forShards;
     private final Cells cells;
     private final NodeSizes sizes;
- private final int staying;
+    private final int staying;
     private final RoomForecast forecast;
 
     public NodePool(ControllerState state, NodeReports nodeReports) {
@@ -37,7 +37,9 @@ public final class NodePool {
                 .toList();
         forShards = roster.withoutSpared(usable);
         cells = Cells.of(roster);
- sizes = new NodeSizes(forShards.stream().flatMap(node -> nodeReports.report(node.id()).stream()).toList());
+        sizes = new NodeSizes(forShards.stream()
+                .flatMap(node -> nodeReports.report(node.id()).stream())
+                .toList());
         staying = roster.nodes().size() - state.policy().draining().size();
     }
 
@@ -57,9 +59,11 @@ public final class NodePool {
         return forShards;
     }
 
-    NodeSizes sizes() { return sizes; }
+    NodeSizes sizes() {
+        return sizes;
+    }
 
- Cells cells() {
+    Cells cells() {
         return cells;
     }
 
@@ -80,7 +84,9 @@ public final class NodePool {
     Mover controllerMover(Throttle throttle) {
         return new Mover(
                 usable,
-                Cells.single(state.topology().roster().nodes()), NodeSizes.EQUAL, nodeReports,
+                Cells.single(state.topology().roster().nodes()),
+                NodeSizes.EQUAL,
+                nodeReports,
                 forecast,
                 this::isLeaving,
                 Placements.controllerSize(staying),

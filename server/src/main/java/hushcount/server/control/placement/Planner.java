@@ -50,9 +50,9 @@ public final class Planner {
     private final double allLeadBytes;
 
     private final double allSizes;
- private int nextLedgerId;
+    private int nextLedgerId;
     private int splitting;
- private final Set<String> leadersOfSplits = new HashSet<>();
+    private final Set<String> leadersOfSplits = new HashSet<>();
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
@@ -62,8 +62,10 @@ public final class Planner {
                 .mapToDouble(shard -> nodeReports.leadBytes(shard) / shard.share())
                 .min()
                 .orElse(0);
-        this.allSizes = pool.forShards().stream().mapToDouble(node -> pool.sizes().of(node.id())).sum();
- this.nextLedgerId = state.policy().nextLedgerId();
+        this.allSizes = pool.forShards().stream()
+                .mapToDouble(node -> pool.sizes().of(node.id()))
+                .sum();
+        this.nextLedgerId = state.policy().nextLedgerId();
     }
 
     /**
@@ -152,7 +154,9 @@ public final class Planner {
         for (LedgerShard shard : shards) {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
-            if (shard.splitChild() != 0) { splitting++; leadersOfSplits.add(shard.placement().target().getFirst());
+            if (shard.splitChild() != 0) {
+                splitting++;
+                leadersOfSplits.add(shard.placement().target().getFirst());
                 pool.forecast()
                         .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
@@ -169,11 +173,12 @@ public final class Planner {
         shards.replaceAll(shard -> mayRelieve(shard) ? leads.relieve(shard) : shard);
         shards.replaceAll(shard -> healthy(shard) ? leads.balance(shard) : shard);
         leads.passAlong(shards, this::healthy);
- // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
- boolean isCalm = pool.usable().size() == state.topology().roster().nodes().size();
- new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
-   .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
- return List.copyOf(shards);
+        // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
+        boolean isCalm =
+                pool.usable().size() == state.topology().roster().nodes().size();
+        new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
+                .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
+        return List.copyOf(shards);
     }
 
     /** A node goes on reporting a copy for a moment after its move has ended. */
@@ -256,8 +261,8 @@ public final class Planner {
         // The halves share their files, and need room for their own until both have rewritten them.
         if (!(isTooWide(shard) || isTooLarge(shard))
                 || splitting >= MOST_SPLITS
- // The child's events wait while its leader opens it from the files.
- || (isSlowToOpen(shard) && leadersOfSplits.contains(members.getFirst()))
+                // The child's events wait while its leader opens it from the files.
+                || (isSlowToOpen(shard) && leadersOfSplits.contains(members.getFirst()))
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.needed()))) {
@@ -266,7 +271,7 @@ public final class Planner {
         splitting++;
         pool.forecast().promise(members, cargo.needed().times(0.5));
         leadersOfSplits.add(members.getFirst());
- return shard.splittingOff(nextLedgerId++);
+        return shard.splittingOff(nextLedgerId++);
     }
 
     private boolean isTooWide(LedgerShard shard) {
@@ -276,23 +281,29 @@ public final class Planner {
     /** Shards never merge, so one of a cluster that is far too small for its day is not cut up without end. */
     private boolean isTooLarge(LedgerShard shard) {
         return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE && exceedsLargestLeadTimes(1, shard);
- }
+    }
 
- /** True of every half of a shard that was too large. */
- private boolean isSlowToOpen(LedgerShard shard) {
-   return exceedsLargestLeadTimes(0.25, shard);
- }
+    /** True of every half of a shard that was too large. */
+    private boolean isSlowToOpen(LedgerShard shard) {
+        return exceedsLargestLeadTimes(0.25, shard);
+    }
 
- private boolean exceedsLargestLeadTimes(double factor, LedgerShard shard) {
-   return shard.placement().members().stream()
-      .flatMap(node -> nodeReports.report(node).stream())
-      .anyMatch(report -> shard.share() * allLeadBytes > factor * new MemoryShares(report.memory().shareBytes()).largestLead());
- }
+    private boolean exceedsLargestLeadTimes(double factor, LedgerShard shard) {
+        return shard.placement().members().stream()
+                .flatMap(node -> nodeReports.report(node).stream())
+                .anyMatch(report -> shard.share() * allLeadBytes
+                        > factor * new MemoryShares(report.memory().shareBytes()).largestLead());
+    }
 
     /** How many times the even share of its smallest node a shard owns of the listeners. */
- private double evenSharesOf(LedgerShard shard) {
-   return shard.share() * allSizes / shard.placement().members().stream().mapToDouble(pool.sizes()::of).min().orElse(1);
- }
+    private double evenSharesOf(LedgerShard shard) {
+        return shard.share()
+                * allSizes
+                / shard.placement().members().stream()
+                        .mapToDouble(pool.sizes()::of)
+                        .min()
+                        .orElse(1);
+    }
 
     private double widestShare() {
         Topology topology = state.topology();

@@ -1,11 +1,11 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.view.Cells;
-import java.util.Comparator;
 import hushcount.server.control.placement.Mover.Cargo;
+import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +21,13 @@ import java.util.function.Predicate;
  */
 final class SuccessorPlanner {
     /** The shards that one asks for a trade, which bounds a large cluster's round. */
- private static final int MOST_PARTNERS = 96;
+    private static final int MOST_PARTNERS = 96;
 
- private record Succession(String leader, String successor) {}
+    private record Succession(String leader, String successor) {}
 
     private final List<LedgerShard> shards;
     private final Cells cells;
- private final Mover mover;
+    private final Mover mover;
     private final Function<LedgerShard, Cargo> cargo;
 
     /** Of all listeners. Every step lowers the sum of their squares, so the steps come to an end. */
@@ -36,7 +36,8 @@ final class SuccessorPlanner {
     /** It changes the list. */
     SuccessorPlanner(List<LedgerShard> shards, Cells cells, Mover mover, Function<LedgerShard, Cargo> cargo) {
         this.shards = shards;
-        this.cells = cells; this.mover = mover;
+        this.cells = cells;
+        this.mover = mover;
         this.cargo = cargo;
         shards.stream().filter(SuccessorPlanner::isWhole).forEach(shard -> count(shard, 1));
     }
@@ -55,46 +56,53 @@ final class SuccessorPlanner {
             }
         }
         if (mayMoveCopies) {
-   places.sort(Comparator.comparingInt(at -> cells.cellOf(shards.get(at).placement())));
-   trade(places);
- }
- }
+            places.sort(
+                    Comparator.comparingInt(at -> cells.cellOf(shards.get(at).placement())));
+            trade(places);
+        }
+    }
 
- private void trade(List<Integer> places) {
-   int partners = Math.min(MOST_PARTNERS, places.size() - 1);
-   for (int one = 0; one < places.size(); one++) {
-     for (int ahead = 1; ahead <= partners && seeksTrade(shards.get(places.get(one))); ahead++) {
-       tradeIfEvener(places.get(one), places.get((one + ahead) % places.size()));
-     }
-   }
- }
+    private void trade(List<Integer> places) {
+        int partners = Math.min(MOST_PARTNERS, places.size() - 1);
+        for (int one = 0; one < places.size(); one++) {
+            for (int ahead = 1; ahead <= partners && seeksTrade(shards.get(places.get(one))); ahead++) {
+                tradeIfEvener(places.get(one), places.get((one + ahead) % places.size()));
+            }
+        }
+    }
 
- private void tradeIfEvener(int oneAt, int otherAt) {
-   LedgerShard one = shards.get(oneAt);
-   LedgerShard other = shards.get(otherAt);
-   if (Math.abs(one.share() - other.share()) > Loads.TOLERANCE) {
-     return;
-   }
-   for (String taken : followersOf(other)) {
-     for (String given : followersOf(one)) {
-       // A trade must not make the other shard's successors less even.
-       boolean suitsOther = !taken.equals(successorOf(other))
-           || (!leaderOf(one).equals(leaderOf(other)) && gain(other, given) > -Loads.TOLERANCE);
-       if (suitsOther && gain(one, taken) > Loads.TOLERANCE
-           && mover.mayReplace(one.placement(), given, taken, cargo.apply(one))
-           && mover.mayReplace(other.placement(), taken, given, cargo.apply(other))) {
-         replace(oneAt, mover.begin(one.placement(), orderAfter(one, given, taken, taken), cargo.apply(one)));
-         String successor = taken.equals(successorOf(other)) ? given : successorOf(other);
-         replace(otherAt, mover.begin(other.placement(), orderAfter(other, taken, given, successor), cargo.apply(other)));
-         return;
-       }
-     }
-   }
- }
+    private void tradeIfEvener(int oneAt, int otherAt) {
+        LedgerShard one = shards.get(oneAt);
+        LedgerShard other = shards.get(otherAt);
+        if (Math.abs(one.share() - other.share()) > Loads.TOLERANCE) {
+            return;
+        }
+        for (String taken : followersOf(other)) {
+            for (String given : followersOf(one)) {
+                // A trade must not make the other shard's successors less even.
+                boolean suitsOther = !taken.equals(successorOf(other))
+                        || (!leaderOf(one).equals(leaderOf(other)) && gain(other, given) > -Loads.TOLERANCE);
+                if (suitsOther
+                        && gain(one, taken) > Loads.TOLERANCE
+                        && mover.mayReplace(one.placement(), given, taken, cargo.apply(one))
+                        && mover.mayReplace(other.placement(), taken, given, cargo.apply(other))) {
+                    replace(
+                            oneAt,
+                            mover.begin(one.placement(), orderAfter(one, given, taken, taken), cargo.apply(one)));
+                    String successor = taken.equals(successorOf(other)) ? given : successorOf(other);
+                    replace(
+                            otherAt,
+                            mover.begin(
+                                    other.placement(), orderAfter(other, taken, given, successor), cargo.apply(other)));
+                    return;
+                }
+            }
+        }
+    }
 
- private boolean seeksTrade(LedgerShard shard) {
-   return !shard.placement().moving() && isCrowded(shard) && mover.isIdle(successorOf(shard));
- }
+    private boolean seeksTrade(LedgerShard shard) {
+        return !shard.placement().moving() && isCrowded(shard) && mover.isIdle(successorOf(shard));
+    }
 
     /** Whether its successor would inherit more than this shard from the same leader. */
     private boolean isCrowded(LedgerShard shard) {
@@ -121,15 +129,15 @@ final class SuccessorPlanner {
     }
 
     private static List<String> orderAfter(LedgerShard shard, String leaving, String arriving, String successor) {
-   String staying = leaving.equals(successorOf(shard)) ? followersOf(shard).getLast() : successorOf(shard);
-   return List.of(leaderOf(shard), successor, successor.equals(arriving) ? staying : arriving);
- }
+        String staying = leaving.equals(successorOf(shard)) ? followersOf(shard).getLast() : successorOf(shard);
+        return List.of(leaderOf(shard), successor, successor.equals(arriving) ? staying : arriving);
+    }
 
- private static List<String> followersOf(LedgerShard shard) {
-   return shard.placement().target().subList(1, Placements.COPIES);
- }
+    private static List<String> followersOf(LedgerShard shard) {
+        return shard.placement().target().subList(1, Placements.COPIES);
+    }
 
- private static boolean isWhole(LedgerShard shard) {
+    private static boolean isWhole(LedgerShard shard) {
         return shard.placement().target().size() == Placements.COPIES;
     }
 

@@ -10,21 +10,21 @@ import java.util.concurrent.TimeUnit;
 final class FloodGuard {
     static final int MOST_PER_SECOND = 200;
 
-    
- /** Beyond that, a listener may have one in so many of the second's events. */
- private static final int LARGEST_SHARE_DIVISOR = 32;
+    /** Beyond that, a listener may have one in so many of the second's events. */
+    private static final int LARGEST_SHARE_DIVISOR = 32;
 
- private static final int ROW_BITS = 14;
+    private static final int ROW_BITS = 14;
     private static final int ROW_MASK = (1 << ROW_BITS) - 1;
 
     private final char[] counts = new char[2 << ROW_BITS];
     private long second;
- private int admitted;
+    private int admitted;
 
     void advance(long nowNanos) {
         if (TimeUnit.NANOSECONDS.toSeconds(nowNanos) != second) {
             second = TimeUnit.NANOSECONDS.toSeconds(nowNanos);
-            Arrays.fill(counts, (char) 0); admitted = 0;
+            Arrays.fill(counts, (char) 0);
+            admitted = 0;
         }
     }
 
@@ -33,8 +33,10 @@ final class FloodGuard {
         int first = (int) listenerHash & ROW_MASK;
         int other = ((int) listenerHash >>> ROW_BITS & ROW_MASK) | 1 << ROW_BITS;
         int count = Math.min(counts[first], counts[other]) + 1;
-        if (count > Math.min(Character.MAX_VALUE, MOST_PER_SECOND + admitted / LARGEST_SHARE_DIVISOR)) { return false; }
- admitted++;
+        if (count > Math.min(Character.MAX_VALUE, MOST_PER_SECOND + admitted / LARGEST_SHARE_DIVISOR)) {
+            return false;
+        }
+        admitted++;
         counts[first] = (char) Math.max(counts[first], count);
         counts[other] = (char) Math.max(counts[other], count);
         return true;

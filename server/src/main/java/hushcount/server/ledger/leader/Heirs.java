@@ -14,9 +14,7 @@ public final class Heirs {
     /** Leaders repeat an offer twice a second, but make none around a minute's end. */
     private static final long OFFER_NANOS = Duration.ofSeconds(15).toNanos();
 
-    
-
- /** How soon a copy could judge. */
+    /** How soon a copy could judge. */
     public enum Warmth {
         /** Its slots open in an instant. */
         SMALL,
@@ -27,7 +25,7 @@ public final class Heirs {
     }
 
     /** @param warmsFromNanos when the copy may begin to open its slots */
- private record Offers(long firstNanos, long lastNanos, long warmsFromNanos) {}
+    private record Offers(long firstNanos, long lastNanos, long warmsFromNanos) {}
 
     private final Clock clock;
     private final IntFunction<Warmth> warmth;
@@ -42,7 +40,7 @@ public final class Heirs {
     public synchronized boolean isOffered(int shard) {
         offers.values().removeIf(offer -> clock.nanoTime() - offer.lastNanos > OFFER_NANOS);
         Offers made = offers.get(shard);
- return made != null && made.lastNanos - made.warmsFromNanos >= 0;
+        return made != null && made.lastNanos - made.warmsFromNanos >= 0;
     }
 
     boolean needsWarming(int shard) {
@@ -53,8 +51,8 @@ public final class Heirs {
      * Notes an offer, and tells whether the copy is ready for it.
      *
      * @param coldAfter a copy that gets no memory accepts all the same, once the offers have gone on for so long. Zero is for a
- * leader whose events wait anyway, and is accepted even while the slots are being opened.
- * @param warmsAfter it gets no memory until the offers have gone on for so long
+     * leader whose events wait anyway, and is accepted even while the slots are being opened.
+     * @param warmsAfter it gets no memory until the offers have gone on for so long
      */
     boolean accepts(int shard, Duration coldAfter, Duration warmsAfter) {
         long offeredNanos = noteOffer(shard, warmsAfter.toNanos());
@@ -68,9 +66,9 @@ public final class Heirs {
     private synchronized long noteOffer(int shard, long delayNanos) {
         long now = clock.nanoTime();
         boolean warms = isOffered(shard);
- Offers before = offers.get(shard);
- long firstNanos = before == null ? now : before.firstNanos;
- offers.put(shard, new Offers(firstNanos, now, firstNanos + (warms ? 0 : delayNanos)));
+        Offers before = offers.get(shard);
+        long firstNanos = before == null ? now : before.firstNanos;
+        offers.put(shard, new Offers(firstNanos, now, firstNanos + (warms ? 0 : delayNanos)));
         return now - firstNanos;
     }
 }

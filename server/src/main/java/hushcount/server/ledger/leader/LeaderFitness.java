@@ -47,15 +47,13 @@ public final class LeaderFitness {
     /** A copy whose slots must take turns can give no relief. */
     private static final Duration NEVER = Duration.ofDays(1);
 
-    
+    /** Most strain passes sooner, such as that of a takeover, and opening the shard on another node would only add to it. */
+    private static final Duration LASTING_STRAIN = Duration.ofSeconds(10);
 
- /** Most strain passes sooner, such as that of a takeover, and opening the shard on another node would only add to it. */
- private static final Duration LASTING_STRAIN = Duration.ofSeconds(10);
+    /** Spares the second in line from opening a shard that the first is about to take. */
+    private static final Duration HEAD_START = Duration.ofSeconds(6);
 
- /** Spares the second in line from opening a shard that the first is about to take. */
- private static final Duration HEAD_START = Duration.ofSeconds(6);
-
- /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
+    /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
     static final Duration TIME_TO_WARM = Duration.ofSeconds(8);
 
     private final Clock clock;
@@ -72,10 +70,16 @@ public final class LeaderFitness {
     /**
      * @param coldAfter see {@link Heirs#accepts}
      * @param warmsAfter the same
- * @param shardShare of all listeners; 0 unless it is a call for relief
+     * @param shardShare of all listeners; 0 unless it is a call for relief
      * @param askersLedShare the same for all the shards that the asking node leads
      */
-    private record Terms(Duration rest, boolean urgent, Duration coldAfter, Duration warmsAfter, double shardShare, double askersLedShare) {}
+    private record Terms(
+            Duration rest,
+            boolean urgent,
+            Duration coldAfter,
+            Duration warmsAfter,
+            double shardShare,
+            double askersLedShare) {}
 
     /** The last relief that this node agreed to give. */
     private record Promise(int shard, double shardShare, long atNanos) {}
@@ -133,7 +137,13 @@ public final class LeaderFitness {
                 node,
                 shard.id(),
                 lastIndex,
-                new Terms(Duration.ZERO, false, NEVER, LASTING_STRAIN, shard.share(), load.get().ledShare()));
+                new Terms(
+                        Duration.ZERO,
+                        false,
+                        NEVER,
+                        LASTING_STRAIN,
+                        shard.share(),
+                        load.get().ledShare()));
     }
 
     /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
@@ -153,21 +163,24 @@ public final class LeaderFitness {
         return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, Duration.ZERO, 0, 0));
     }
 
-    
+    /** The same for a planned hand-over, which waits until the node is warm. */
+    CompletableFuture<Boolean> canSucceed(String node, int shard, long lastIndex, boolean isFirstInLine) {
+        return ask(
+                node,
+                shard,
+                lastIndex,
+                new Terms(Duration.ZERO, true, TIME_TO_WARM, isFirstInLine ? Duration.ZERO : HEAD_START, 0, 0));
+    }
 
- /** The same for a planned hand-over, which waits until the node is warm. */
- CompletableFuture<Boolean> canSucceed(String node, int shard, long lastIndex, boolean isFirstInLine) {
-   return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, TIME_TO_WARM, isFirstInLine ? Duration.ZERO : HEAD_START, 0, 0));
- }
-
- private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
+    private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
         ByteWriter request = new ByteWriter()
                 .writeByte(VERSION)
                 .writeVarint(shard)
                 .writeSignedVarint(lastIndex)
                 .writeVarint(terms.rest.toNanos())
                 .writeBoolean(terms.urgent)
-                .writeVarint(terms.coldAfter.toNanos()).writeVarint(terms.warmsAfter.toNanos())
+                .writeVarint(terms.coldAfter.toNanos())
+                .writeVarint(terms.warmsAfter.toNanos())
                 .writeLong(Double.doubleToLongBits(terms.shardShare))
                 .writeLong(Double.doubleToLongBits(terms.askersLedShare));
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
@@ -187,7 +200,9 @@ public final class LeaderFitness {
                 .isPresent();
         var terms = new Terms(
                 Duration.ofNanos(in.readVarlong()),
-                in.readBoolean(), Duration.ofNanos(in.readVarlong()), Duration.ofNanos(in.readVarlong()),
+                in.readBoolean(),
+                Duration.ofNanos(in.readVarlong()),
+                Duration.ofNanos(in.readVarlong()),
                 Double.longBitsToDouble(in.readLong()),
                 Double.longBitsToDouble(in.readLong()));
         boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);

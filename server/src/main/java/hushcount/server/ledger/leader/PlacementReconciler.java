@@ -27,8 +27,7 @@ public final class PlacementReconciler {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    
- private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Clock clock;
     private final Replica replica;
@@ -37,13 +36,12 @@ public final class PlacementReconciler {
     private long lastTryNanos;
     private @Nullable Long leavingSinceNanos;
     private long askedNanos;
- 
 
     public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
         this.clock = clock;
         lastTryNanos = clock.nanoTime() - SHORTEST_GAP_NANOS;
         askedNanos = lastTryNanos;
- 
+
         this.replica = replica;
         this.fitness = fitness;
     }
@@ -84,7 +82,9 @@ public final class PlacementReconciler {
      */
     public void seekRelief(LedgerShard shard, boolean takesEvents) {
         fitness.strained();
-        if (!mayAsk()) { return; }
+        if (!mayAsk()) {
+            return;
+        }
         long lastIndex = replica.status().lastIndex();
         CompletableFuture<Boolean> earlierIsWilling = CompletableFuture.completedFuture(false);
         for (String node : fitness.heirsInTurn(shard)) {
@@ -122,12 +122,12 @@ public final class PlacementReconciler {
     public void standDown(LedgerShard shard) {
         long lastIndex = replica.status().lastIndex();
         boolean isFirst = true;
- for (String node : shard.placement().target()) {
-   if (!node.equals(fitness.self())) {
-     offerLead(node, fitness.canSucceed(node, shard.id(), lastIndex, isFirst), () -> {});
-     isFirst = false;
-   }
- }
+        for (String node : shard.placement().target()) {
+            if (!node.equals(fitness.self())) {
+                offerLead(node, fitness.canSucceed(node, shard.id(), lastIndex, isFirst), () -> {});
+                isFirst = false;
+            }
+        }
     }
 
     /** Changing the members would hand the lead to any of them at once, warm or not. */
@@ -148,11 +148,11 @@ public final class PlacementReconciler {
     }
 
     private synchronized boolean mayAsk() {
-   long now = clock.nanoTime();
-   boolean may = now - askedNanos >= ASKING_GAP_NANOS && now - lastTryNanos >= gapNanos;
-   askedNanos = may ? now : askedNanos;
-   return may;
- }
+        long now = clock.nanoTime();
+        boolean may = now - askedNanos >= ASKING_GAP_NANOS && now - lastTryNanos >= gapNanos;
+        askedNanos = may ? now : askedNanos;
+        return may;
+    }
 
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */
     private synchronized boolean mayTryHandOver() {

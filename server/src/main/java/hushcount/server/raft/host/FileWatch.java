@@ -1,6 +1,5 @@
 package hushcount.server.raft.host;
 
-import java.util.concurrent.Semaphore;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
 import hushcount.server.raft.log.ReplicaFiles;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +29,10 @@ final class FileWatch {
 
     private static final long MOST_BYTES_WITHOUT_TURN = 16 << 20;
 
- /** After a crash every replica owes a reading. All at once, they would take the disk from the slots that events wait for. */
- private static final Semaphore READING_TURN = new Semaphore(1, true);
+    /** After a crash every replica owes a reading. All at once, they would take the disk from the slots that events wait for. */
+    private static final Semaphore READING_TURN = new Semaphore(1, true);
 
- private final ReplicaParts parts;
+    private final ReplicaParts parts;
     private final ReplicaFiles files;
     private final RatisRun run;
     private @Nullable CompletableFuture<Optional<IOException>> look;
@@ -103,15 +103,15 @@ final class FileWatch {
     }
 
     private Optional<IOException> readAllInTurn() {
-   READING_TURN.acquireUninterruptibly();
-   try {
-     return run.isUp() ? findDamage(true) : Optional.empty();
-   } finally {
-     READING_TURN.release();
-   }
- }
+        READING_TURN.acquireUninterruptibly();
+        try {
+            return run.isUp() ? findDamage(true) : Optional.empty();
+        } finally {
+            READING_TURN.release();
+        }
+    }
 
- private Optional<IOException> findDamage(boolean readsAll) {
+    private Optional<IOException> findDamage(boolean readsAll) {
         try {
             run.log().checkStored(readsAll);
             if (readsAll) {

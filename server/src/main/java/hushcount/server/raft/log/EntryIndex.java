@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a log keeps in memory: a slot for each entry, and the bytes of the latest ones. Thread-safe. */
 final class EntryIndex {
-    
 
     /** An entry costs about this much heap and replay time, however small it is. */
     private static final int ENTRY_WEIGHT_BYTES = 1024;
@@ -99,7 +98,7 @@ final class EntryIndex {
     }
 
     /** Drops the bytes of synced entries before an index, and of more while too many are held. They are read back when needed. */
- synchronized void evictBefore(long index, long mostCachedBytes) {
+    synchronized void evictBefore(long index, long mostCachedBytes) {
         while (firstCached <= syncedIndex && (firstCached < index || cachedBytes > mostCachedBytes)) {
             uncache(get(firstCached++));
         }

@@ -1,14 +1,13 @@
 package hushcount.server.raft.log;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import hushcount.env.Environment;
-import hushcount.server.store.HeapShares;
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 
+import hushcount.env.Environment;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryIndex.Slot;
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.HeapShares;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryLog extends RaftLogBase {
     private static final RaftLogMetrics NO_METRICS = _ -> {};
- private static final long MOST_CACHED_BYTES = 16 << 20;
+    private static final long MOST_CACHED_BYTES = 16 << 20;
 
- /** Of the whole process, since they share its heap. */
- private static final AtomicInteger OPEN_LOGS = new AtomicInteger();
+    /** Of the whole process, since they share its heap. */
+    private static final AtomicInteger OPEN_LOGS = new AtomicInteger();
 
     private final RaftServer.Division division;
     private final ReplicaFiles replicaFiles;
@@ -61,7 +61,7 @@ public final class EntryLog extends RaftLogBase {
         super(division.getMemberId(), () -> files.snapshotLabel().position().getIndex(), properties);
         this.division = division;
         this.replicaFiles = files;
- OPEN_LOGS.incrementAndGet();
+        OPEN_LOGS.incrementAndGet();
         this.index = new EntryIndex(getSnapshotIndex());
         this.disk = new DiskQueue(files.log(), tuning, pool, health, () -> {
             synced.run();
@@ -317,8 +317,10 @@ public final class EntryLog extends RaftLogBase {
     /** Returns once the files will not be touched again. */
     public void releaseFiles() throws IOException {
         synchronized (voteLock) {
-            if (!released) { OPEN_LOGS.decrementAndGet(); }
- released = true;
+            if (!released) {
+                OPEN_LOGS.decrementAndGet();
+            }
+            released = true;
         }
         disk.close();
     }
@@ -346,11 +348,11 @@ public final class EntryLog extends RaftLogBase {
     }
 
     private static long mostCachedBytes() {
- long ofAllLogs = new HeapShares(Environment.SYSTEM.maxHeapBytes()).cachedEntries();
- return Math.min(MOST_CACHED_BYTES, ofAllLogs / Math.max(1, OPEN_LOGS.get()));
- }
+        long ofAllLogs = new HeapShares(Environment.SYSTEM.maxHeapBytes()).cachedEntries();
+        return Math.min(MOST_CACHED_BYTES, ofAllLogs / Math.max(1, OPEN_LOGS.get()));
+    }
 
- /** The first entry that the machine or a follower still waits for. */
+    /** The first entry that the machine or a follower still waits for. */
     private long firstNeeded() {
         long needed = division.getInfo().getLastAppliedIndex() + 1;
         for (long next : Objects.requireNonNullElse(division.getInfo().getFollowerNextIndices(), new long[0])) {

@@ -43,7 +43,7 @@ class FullNodesTest {
 
         cluster.settle();
         assertThat(copiesOn("n1", cluster)).isEqualTo(2);
- assertThat(diagnosis(cluster).problems()).isEmpty();
+        assertThat(diagnosis(cluster).problems()).isEmpty();
     }
 
     @Test
@@ -89,7 +89,7 @@ class FullNodesTest {
         cluster.settle();
 
         assertThat(cluster.diskLimits.keySet()).allMatch(node -> cluster.diskRoom(node) > SHARD_BYTES);
- assertThat(diagnosis(cluster).problems()).isEmpty();
+        assertThat(diagnosis(cluster).problems()).isEmpty();
     }
 
     @Test
@@ -103,27 +103,32 @@ class FullNodesTest {
     }
 
     @Test
- void addedNodesRelieveEveryNodeWhoseCountersFillItsMemory() {
-   PaperCluster cluster = withRoomForCounters(9, 3, 300 << 20);
-   assertThat(diagnosis(cluster).problems()).filteredOn(problem -> problem.contains("nearly full")).hasSize(9);
+    void addedNodesRelieveEveryNodeWhoseCountersFillItsMemory() {
+        PaperCluster cluster = withRoomForCounters(9, 3, 300 << 20);
+        assertThat(diagnosis(cluster).problems())
+                .filteredOn(problem -> problem.contains("nearly full"))
+                .hasSize(9);
 
-   IntStream.range(9, 12).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
-   cluster.settle();
-   assertThat(diagnosis(cluster).problems()).isEmpty();
- }
+        IntStream.range(9, 12).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
+        cluster.settle();
+        assertThat(diagnosis(cluster).problems()).isEmpty();
+    }
 
- @Test
- void aRepairOfCountersLeavesEachSurvivorMemoryToGrow() {
-   PaperCluster cluster = withRoomForCounters(4, 0, 800 << 20);
-   cluster.down.add("n1");
-   cluster.waitUntilGone();
-   cluster.settle();
+    @Test
+    void aRepairOfCountersLeavesEachSurvivorMemoryToGrow() {
+        PaperCluster cluster = withRoomForCounters(4, 0, 800 << 20);
+        cluster.down.add("n1");
+        cluster.waitUntilGone();
+        cluster.settle();
 
-   assertThat(cluster.state.topology().counters()).filteredOn(placement -> placement.heldBy("n1")).hasSizeBetween(1, 35);
-   assertThat(diagnosis(cluster).problems()).noneMatch(problem -> problem.contains("nearly full"));
- }
+        assertThat(cluster.state.topology().counters())
+                .filteredOn(placement -> placement.heldBy("n1"))
+                .hasSizeBetween(1, 35);
+        assertThat(diagnosis(cluster).problems()).noneMatch(problem -> problem.contains("nearly full"));
+    }
 
- @Test void aLedgersRepairNeedsNoMemory() {
+    @Test
+    void aLedgersRepairNeedsNoMemory() {
         PaperCluster cluster = new PaperCluster(4, 0);
         List.of("n2", "n3", "n4").forEach(node -> cluster.spareMemory.put(node, 1L));
         cluster.down.add("n1");
@@ -134,16 +139,19 @@ class FullNodesTest {
     }
 
     private static PaperCluster withRoomForCounters(int nodes, int zones, long spareBytes) {
-   PaperCluster cluster = new PaperCluster(nodes, zones);
-   cluster.leadBytes = _ -> 0;
- cluster.counterCopyBytes = 80 << 20;
-   long heldBytes = cluster.counterCopyBytes * 3 * cluster.state.topology().counters().size() / nodes;
-   IntStream.rangeClosed(1, nodes).forEach(i -> cluster.spareMemory.put("n" + i, heldBytes + spareBytes));
-   cluster.settle();
-   return cluster;
- }
+        PaperCluster cluster = new PaperCluster(nodes, zones);
+        cluster.leadBytes = _ -> 0;
+        cluster.counterCopyBytes = 80 << 20;
+        long heldBytes = cluster.counterCopyBytes
+                * 3
+                * cluster.state.topology().counters().size()
+                / nodes;
+        IntStream.rangeClosed(1, nodes).forEach(i -> cluster.spareMemory.put("n" + i, heldBytes + spareBytes));
+        cluster.settle();
+        return cluster;
+    }
 
- private static PaperCluster allAt(int nodes, long diskLimit) {
+    private static PaperCluster allAt(int nodes, long diskLimit) {
         PaperCluster cluster = new PaperCluster(nodes, nodes % 3 == 0 ? 3 : 0);
         IntStream.rangeClosed(1, nodes).forEach(i -> cluster.diskLimits.put("n" + i, diskLimit));
         return cluster;

@@ -1,26 +1,26 @@
 package hushcount.server.control.placement;
 
-import java.util.function.ToDoubleFunction;
-import java.util.function.Predicate;
-import hushcount.server.view.Placement;
-import hushcount.server.view.Topology;
-import hushcount.server.view.LedgerShard;
-import static java.util.stream.Collectors.summingDouble;
+import static hushcount.server.control.PaperCluster.MEMORY_BYTES;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import hushcount.server.admin.AdminRequest;
-import java.util.stream.IntStream;
-import java.util.Map;
-import static hushcount.server.control.PaperCluster.MEMORY_BYTES;
+import static java.util.stream.Collectors.summingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeadPlannerTest {
@@ -58,11 +58,11 @@ class LeadPlannerTest {
 
         cluster.down.add("n1");
         cluster.waitUntilGone();
- assertThat(problems(cluster)).containsExactly("n1 is not answering");
- giveRoomForLeads(cluster, "n2", 5.1);
- giveRoomForLeads(cluster, "n3", 7.1);
- cluster.report((_, _) -> List.of());
- assertThat(problems(cluster)).anyMatch(problem -> problem.contains("wait for the disk"));
+        assertThat(problems(cluster)).containsExactly("n1 is not answering");
+        giveRoomForLeads(cluster, "n2", 5.1);
+        giveRoomForLeads(cluster, "n3", 7.1);
+        cluster.report((_, _) -> List.of());
+        assertThat(problems(cluster)).anyMatch(problem -> problem.contains("wait for the disk"));
         cluster.settle();
         assertThat(problems(cluster)).containsExactly("n1 is not answering");
 
@@ -91,94 +91,116 @@ class LeadPlannerTest {
     }
 
     @Test
- void aShortNodeIsRelievedInTheFirstRound() {
-   PaperCluster cluster = withFourLeadsEach(3);
-   giveRoomForLeads(cluster, "n1", 2.5);
-   cluster.plan();
-   assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(2);
- }
+    void aShortNodeIsRelievedInTheFirstRound() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        giveRoomForLeads(cluster, "n1", 2.5);
+        cluster.plan();
+        assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(2);
+    }
 
- @Test
- void copiesThatAreStartingOrBrieflySilentChangeNothing() {
-   PaperCluster cluster = withFourLeadsEach(6);
-   Set<String> all = Set.copyOf(leaders(cluster));
-   for (Set<String> starting : List.of(all, Set.of("n1"), Set.<String>of())) {
-     cluster.gated.clear();
-     cluster.gated.addAll(starting);
-     assertThat(IntStream.range(0, 10)).noneMatch(_ -> cluster.plan());
-   }
-   cluster.down.add("n1");
-   assertThat(IntStream.range(0, 5)).noneMatch(_ -> cluster.plan());
- }
+    @Test
+    void copiesThatAreStartingOrBrieflySilentChangeNothing() {
+        PaperCluster cluster = withFourLeadsEach(6);
+        Set<String> all = Set.copyOf(leaders(cluster));
+        for (Set<String> starting : List.of(all, Set.of("n1"), Set.<String>of())) {
+            cluster.gated.clear();
+            cluster.gated.addAll(starting);
+            assertThat(IntStream.range(0, 10)).noneMatch(_ -> cluster.plan());
+        }
+        cluster.down.add("n1");
+        assertThat(IntStream.range(0, 5)).noneMatch(_ -> cluster.plan());
+    }
 
- @Test
- void leadsStayPutWhileEveryNodeIsShortByAVaryingAmount() {
-   PaperCluster cluster = withFourLeadsEach(3);
-   for (int second = 0; second < 30; second++) {
-     for (int node = 1; node <= 3; node++) {
-       giveRoomForLeads(cluster, "n" + node, 2.5 + (second + node) % 3);
-     }
-     assertThat(cluster.plan()).isFalse();
-   }
- }
+    @Test
+    void leadsStayPutWhileEveryNodeIsShortByAVaryingAmount() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        for (int second = 0; second < 30; second++) {
+            for (int node = 1; node <= 3; node++) {
+                giveRoomForLeads(cluster, "n" + node, 2.5 + (second + node) % 3);
+            }
+            assertThat(cluster.plan()).isFalse();
+        }
+    }
 
- @Test
- void unevenLeadsAreEvenedOutThoughEveryNodeIsShort() {
-   PaperCluster cluster = withFourLeadsEach(3);
-   giveRoomForLeads(cluster, "n1", 3.5);
-   cluster.settle();
-   List.of("n1", "n2", "n3").forEach(node -> giveRoomForLeads(cluster, node, 3));
-   cluster.settle();
-   assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(4);
- }
+    @Test
+    void unevenLeadsAreEvenedOutThoughEveryNodeIsShort() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        giveRoomForLeads(cluster, "n1", 3.5);
+        cluster.settle();
+        List.of("n1", "n2", "n3").forEach(node -> giveRoomForLeads(cluster, node, 3));
+        cluster.settle();
+        assertThat(leaders(cluster)).filteredOn("n1"::equals).hasSize(4);
+    }
 
- @Test
- void addedNodesRelieveEveryNodeThatIsShortAndLeaveRoomForAFailure() {
-   PaperCluster cluster = withFourLeadsEach(3);
-   IntStream.rangeClosed(1, 12).forEach(node -> giveRoomForLeads(cluster, "n" + node, 3));
-   cluster.settle();
-   assertThat(problems(cluster)).hasSize(3);
+    @Test
+    void addedNodesRelieveEveryNodeThatIsShortAndLeaveRoomForAFailure() {
+        PaperCluster cluster = withFourLeadsEach(3);
+        IntStream.rangeClosed(1, 12).forEach(node -> giveRoomForLeads(cluster, "n" + node, 3));
+        cluster.settle();
+        assertThat(problems(cluster)).hasSize(3);
 
-   IntStream.range(3, 12).forEach(node -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(node, 3))));
-   cluster.settle();
+        IntStream.range(3, 12).forEach(node -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(node, 3))));
+        cluster.settle();
 
-   assertThat(problems(cluster)).isEmpty();
-   Map<String, Double> ledShares = cluster.state.topology().ledgers().stream()
-      .collect(groupingBy(shard -> shard.placement().target().getFirst(), summingDouble(LedgerShard::share)));
-   assertThat(ledShares.values()).allMatch(share -> share < 1.3 / 12);
- }
+        assertThat(problems(cluster)).isEmpty();
+        Map<String, Double> ledShares = cluster.state.topology().ledgers().stream()
+                .collect(groupingBy(shard -> shard.placement().target().getFirst(), summingDouble(LedgerShard::share)));
+        assertThat(ledShares.values()).allMatch(share -> share < 1.3 / 12);
+    }
 
- @ParameterizedTest
- @CsvSource({"3, 0, 4", "6, 0, 2", "6, 3, 2", "12, 0, 1", "24, 3, 1"})
- void aNodesEightLeadsHaveManySuccessors(int nodes, int zones, long mostForOne) {
-   PaperCluster cluster = new PaperCluster(nodes, zones);
-   cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / 2);
-   cluster.settle();
+    @ParameterizedTest
+    @CsvSource({"3, 0, 4", "6, 0, 2", "6, 3, 2", "12, 0, 1", "24, 3, 1"})
+    void aNodesEightLeadsHaveManySuccessors(int nodes, int zones, long mostForOne) {
+        PaperCluster cluster = new PaperCluster(nodes, zones);
+        cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / 2);
+        cluster.settle();
 
-   List<List<String>> orders = cluster.state.topology().ledgers().stream().map(shard -> shard.placement().target()).toList();
-   assertThat(orders.stream().collect(groupingBy(order -> order.subList(0, 2), counting())).values()).allMatch(count -> count <= mostForOne);
-   assertThat(orders.stream().collect(groupingBy(List::getFirst, counting())).values()).containsOnly(8L);
-   assertThat(orders.stream().flatMap(List::stream).collect(groupingBy(node -> node, counting())).values()).containsOnly(24L);
- }
+        List<List<String>> orders = cluster.state.topology().ledgers().stream()
+                .map(shard -> shard.placement().target())
+                .toList();
+        assertThat(orders.stream()
+                        .collect(groupingBy(order -> order.subList(0, 2), counting()))
+                        .values())
+                .allMatch(count -> count <= mostForOne);
+        assertThat(orders.stream()
+                        .collect(groupingBy(List::getFirst, counting()))
+                        .values())
+                .containsOnly(8L);
+        assertThat(orders.stream()
+                        .flatMap(List::stream)
+                        .collect(groupingBy(node -> node, counting()))
+                        .values())
+                .containsOnly(24L);
+    }
 
- @ParameterizedTest
- @ValueSource(ints = {0, 3})
- void aNodeFourTimesAsLargeHoldsAndLeadsAtLeastThreeTimesAsMuch(int zones) {
-   PaperCluster cluster = new PaperCluster(12, zones);
-   cluster.sizes.put("n1", 4);
-   cluster.settle();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aNodeFourTimesAsLargeHoldsAndLeadsAtLeastThreeTimesAsMuch(int zones) {
+        PaperCluster cluster = new PaperCluster(12, zones);
+        cluster.sizes.put("n1", 4);
+        cluster.settle();
 
-   Topology topology = cluster.state.topology();
- List<ToDoubleFunction<String>> loads = List.of(
-   node -> shareOf(topology, placement -> placement.target().getFirst().equals(node)),
-   node -> shareOf(topology, placement -> placement.heldBy(node)),
-   node -> topology.counters().stream().filter(placement -> placement.heldBy(node)).count());
- // Each of three zones has one copy of everything, so a node can only take from those in its own.
- List<String> others = IntStream.rangeClosed(2, 12).filter(node -> zones == 0 || node % 3 == 1).mapToObj(node -> "n" + node).toList();
- assertThat(loads).allSatisfy(load -> assertThat(load.applyAsDouble("n1")).isGreaterThanOrEqualTo(3 * others.stream().mapToDouble(load).average().orElseThrow()));
- }
+        Topology topology = cluster.state.topology();
+        List<ToDoubleFunction<String>> loads = List.of(
+                node -> shareOf(
+                        topology, placement -> placement.target().getFirst().equals(node)),
+                node -> shareOf(topology, placement -> placement.heldBy(node)),
+                node -> topology.counters().stream()
+                        .filter(placement -> placement.heldBy(node))
+                        .count());
+        // Each of three zones has one copy of everything, so a node can only take from those in its own.
+        List<String> others = IntStream.rangeClosed(2, 12)
+                .filter(node -> zones == 0 || node % 3 == 1)
+                .mapToObj(node -> "n" + node)
+                .toList();
+        assertThat(loads)
+                .allSatisfy(load -> assertThat(load.applyAsDouble("n1"))
+                        .isGreaterThanOrEqualTo(
+                                3 * others.stream().mapToDouble(load).average().orElseThrow()));
+    }
 
- @Test void statusNamesANodeWithoutRoomToLoseAZone() {
+    @Test
+    void statusNamesANodeWithoutRoomToLoseAZone() {
         PaperCluster cluster = withFourLeadsEach(6);
         giveRoomForLeads(cluster, "n2", 5);
 
@@ -210,10 +232,13 @@ class LeadPlannerTest {
     }
 
     private static double shareOf(Topology topology, Predicate<Placement> test) {
-   return topology.ledgers().stream().filter(shard -> test.test(shard.placement())).mapToDouble(LedgerShard::share).sum();
- }
+        return topology.ledgers().stream()
+                .filter(shard -> test.test(shard.placement()))
+                .mapToDouble(LedgerShard::share)
+                .sum();
+    }
 
- private static List<String> leaders(PaperCluster cluster) {
+    private static List<String> leaders(PaperCluster cluster) {
         return cluster.state.topology().ledgers().stream()
                 .map(shard -> shard.placement().target().getFirst())
                 .toList();

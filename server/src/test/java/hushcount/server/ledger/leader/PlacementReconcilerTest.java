@@ -170,31 +170,32 @@ class PlacementReconcilerTest {
     }
 
     @Test
- void aColdWinnerDefersOnlyToNodesBeforeItInThePlacement() throws InterruptedException {
-   warmth = Heirs.Warmth.WARMING;
-   node("d", 0);
-   var reconciler = new PlacementReconciler(clock, replica(0), a);
+    void aColdWinnerDefersOnlyToNodesBeforeItInThePlacement() throws InterruptedException {
+        warmth = Heirs.Warmth.WARMING;
+        node("d", 0);
+        var reconciler = new PlacementReconciler(clock, replica(0), a);
 
-   reconciler.deferToPreferred(SHARD.with(Placement.on(List.of("dead", "a", "d"))));
-   clock.nanos = Duration.ofSeconds(1).toNanos();
-   reconciler.deferToPreferred(SHARD.with(Placement.on(List.of("dead", "c", "a"))));
+        reconciler.deferToPreferred(SHARD.with(Placement.on(List.of("dead", "a", "d"))));
+        clock.nanos = Duration.ofSeconds(1).toNanos();
+        reconciler.deferToPreferred(SHARD.with(Placement.on(List.of("dead", "c", "a"))));
 
-   assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
- }
+        assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
+    }
 
- @Test
- void aCopyWarmsUpOnlyOnceTheOffersHaveLasted() {
-   var heirs = new Heirs(clock, _ -> Heirs.Warmth.COLD);
-   Duration lasting = Duration.ofSeconds(10);
-   heirs.accepts(1, Duration.ofDays(1), lasting);
-   clock.nanos = lasting.toNanos();
-   assertThat(heirs.isOffered(1)).isFalse();
+    @Test
+    void aCopyWarmsUpOnlyOnceTheOffersHaveLasted() {
+        var heirs = new Heirs(clock, _ -> Heirs.Warmth.COLD);
+        Duration lasting = Duration.ofSeconds(10);
+        heirs.accepts(1, Duration.ofDays(1), lasting);
+        clock.nanos = lasting.toNanos();
+        assertThat(heirs.isOffered(1)).isFalse();
 
-   heirs.accepts(1, Duration.ofDays(1), lasting);
-   assertThat(heirs.isOffered(1)).isTrue();
- }
+        heirs.accepts(1, Duration.ofDays(1), lasting);
+        assertThat(heirs.isOffered(1)).isTrue();
+    }
 
- @Test void oneThatStaysChangesTheMembersAtAnyTime() {
+    @Test
+    void oneThatStaysChangesTheMembersAtAnyTime() {
         new PlacementReconciler(Environment.SYSTEM, replica(0), b).tend(SHARD, at(58_000));
         assertThat(commands).containsExactly("changeMembers [a, b, c]");
     }

@@ -129,12 +129,13 @@ class ProposerTest {
     }
 
     @Test
- void manyBusyListenersAreNoFlood() {
-   var guard = new FloodGuard();
-   assertThat(IntStream.range(0, 100_000)).allMatch(event -> guard.admit(event % 100 * 0x9e3779b97f4a7c15L));
- }
+    void manyBusyListenersAreNoFlood() {
+        var guard = new FloodGuard();
+        assertThat(IntStream.range(0, 100_000)).allMatch(event -> guard.admit(event % 100 * 0x9e3779b97f4a7c15L));
+    }
 
- @Test void aQueueThatHardlyMovesRefusesAtOnceHoweverShortItIs() {
+    @Test
+    void aQueueThatHardlyMovesRefusesAtOnceHoweverShortItIs() {
         Backlog backlog = new Backlog();
         EventBatch small = batch(1, user -> user);
         backlog.offer(small, 0);

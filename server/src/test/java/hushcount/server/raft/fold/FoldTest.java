@@ -1,13 +1,13 @@
 package hushcount.server.raft.fold;
 
-import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import static hushcount.server.raft.fold.OlderFolds.FOLDED;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.raft.host.FailedReads;
 import hushcount.server.raft.host.NumberList;
@@ -125,7 +125,8 @@ class FoldTest {
         restartFoldsWithoutCallsTo(laggard);
 
         assertThat(Eventually.holdsWithin(
-                        TestGroup.TUNING.longMending(), () -> group.currentLeader().isPresent()))
+                        TestGroup.TUNING.longMending(),
+                        () -> group.currentLeader().isPresent()))
                 .as("a leader beside a fold that nobody can call")
                 .isTrue();
     }
