@@ -69,7 +69,7 @@ final class RecoveryDriver {
         Bookkeeper keeper = new Bookkeeper(sample, span);
         Nodes nodes = new Nodes(connection, Role.OPERATOR, 0);
         threads.execute(() -> new RecoveryWatch(nodes).traceUntil(plan.end(start)));
- List<RecoveryLoad> loads = new ArrayList<>();
+        List<RecoveryLoad> loads = new ArrayList<>();
         try (var probe =
                 new RecoveryLoad(connection, traffic, new Share(PRODUCERS, PRODUCERS + 1), keeper, probeWaits)) {
             for (int part = 0; part < PRODUCERS; part++) {
@@ -135,7 +135,8 @@ final class RecoveryDriver {
             Deadline.sleepUntil(plan.endOf(step));
             System.err.println(Instant.now() + " So far: "
                     + row(plan, step, seen.getLast()).json());
- System.err.println("The probe's waits of over a second, by seconds since the fault: " + probeWaits.longOnes(step.watchedFrom(), step.at()));
+            System.err.println("The probe's waits of over a second, by seconds since the fault: "
+                    + probeWaits.longOnes(step.watchedFrom(), step.at()));
         }
         for (Future<?> task : sending) {
             task.get();

@@ -1,6 +1,5 @@
 package hushcount.bench.fleet;
 
-import java.util.stream.Collectors;
 import hushcount.bench.Gauges;
 import hushcount.bench.Latest;
 import hushcount.bench.fleet.RecoveryPlan.Fault;
@@ -16,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Gives a recovery run's orders as its operator, and times what an analyst and an operator see of each step. */
 record RecoveryWatch(Nodes nodes) {
     private static final Duration TRACE_GAP = Duration.ofSeconds(4);
- private static final List<String> TRACED_BYTES = List.of("ledger_led_listener", "ledger_listener", "ledger_unapplied", "ledger_overdue", "heap_used");
- private static final Duration POLL_PAUSE = Duration.ofMillis(200);
+    private static final List<String> TRACED_BYTES =
+            List.of("ledger_led_listener", "ledger_listener", "ledger_unapplied", "ledger_overdue", "heap_used");
+    private static final Duration POLL_PAUSE = Duration.ofMillis(200);
 
     /**
      * Times that the step's end cut short are infinite.
@@ -58,25 +59,34 @@ record RecoveryWatch(Nodes nodes) {
     }
 
     /** Prints what each node leads and owes, every few seconds, which shows why a wait was long. */
- void traceUntil(Instant end) {
-   for (Instant due = Instant.now(); due.isBefore(end); due = due.plus(TRACE_GAP)) {
-     Deadline.sleepUntil(due);
-     Instant time = due.truncatedTo(ChronoUnit.SECONDS);
-     var columns = nodes.all().stream().map(node -> Nodes.async(() -> describe(node))).toList();
-     Thread.startVirtualThread(() -> System.err.println(time + " " + columns.stream().map(CompletableFuture::join).toList()));
-   }
- }
+    void traceUntil(Instant end) {
+        for (Instant due = Instant.now(); due.isBefore(end); due = due.plus(TRACE_GAP)) {
+            Deadline.sleepUntil(due);
+            Instant time = due.truncatedTo(ChronoUnit.SECONDS);
+            var columns = nodes.all().stream()
+                    .map(node -> Nodes.async(() -> describe(node)))
+                    .toList();
+            Thread.startVirtualThread(() -> System.err.println(
+                    time + " " + columns.stream().map(CompletableFuture::join).toList()));
+        }
+    }
 
- private static String describe(Api node) {
-   return Nodes.tryOnce(node, api -> api.get("/metrics"))
-       .map(page -> new Gauges(List.of(page.body())))
-       .map(gauges -> "%.0f leads %s MB".formatted(
-           gauges.of("ledger_shards_led").sum(),
-           TRACED_BYTES.stream().map(name -> "%.0f".formatted(gauges.of(name + "_bytes").sum() / 1e6)).collect(Collectors.joining("/"))))
-       .orElse("silent");
- }
+    private static String describe(Api node) {
+        return Nodes.tryOnce(node, api -> api.get("/metrics"))
+                .map(page -> new Gauges(List.of(page.body())))
+                .map(gauges -> "%.0f leads %s MB"
+                        .formatted(
+                                gauges.of("ledger_shards_led").sum(),
+                                TRACED_BYTES.stream()
+                                        .map(name -> "%.0f"
+                                                .formatted(gauges.of(name + "_bytes")
+                                                                .sum()
+                                                        / 1e6))
+                                        .collect(Collectors.joining("/"))))
+                .orElse("silent");
+    }
 
- /** A refusal, as when the cluster has yet to recover from the last step, does not hold up the timetable. */
+    /** A refusal, as when the cluster has yet to recover from the last step, does not hold up the timetable. */
     private void order(String action, Map<String, Object> fields) {
         Api.Response answer = nodes.ask(api -> api.post("/v1/admin/" + action, fields));
         if (answer.status() != 200) {
