@@ -13,6 +13,7 @@ import hushcount.server.ledger.protocol.Position;
 import hushcount.server.ledger.protocol.Request;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.raft.NotLeaderException;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClockOffset;
 import hushcount.wire.EventColumns;
 import hushcount.wire.Verdicts;
@@ -24,8 +25,6 @@ import java.util.concurrent.Executor;
 
 /** Gives one shard's {@link Judging} its threads, for as long as one loaded state lasts. Any thread may call it, and none blocks. */
 final class ShardJudge {
-    /** While a node's open slots are so far behind their logs, followers let theirs go, and so need not replay. */
-    private static final long MOST_QUEUED_BYTES = 48 << 20;
 
     /** What it needs of its machine. */
     interface Owner {
@@ -45,6 +44,7 @@ final class ShardJudge {
     }
 
     private final Environment env;
+    private final HeapShares heap;
     private final int shard;
     private final Owner owner;
     private final JudgingThreads threads;
@@ -64,6 +64,7 @@ final class ShardJudge {
             Limits limits,
             Commit first) {
         this.env = env;
+        this.heap = new HeapShares(env.maxHeapBytes());
         this.shard = shard;
         this.owner = owner;
         this.threads = threads;
@@ -109,7 +110,7 @@ final class ShardJudge {
     void applied(JudgedEntry entry, int bytes, Commit commit) {
         threads.queuedBytes.addAndGet(bytes);
         post(() -> {
-            if (threads.queuedBytes.addAndGet(-bytes) > MOST_QUEUED_BYTES) {
+            if (threads.queuedBytes.addAndGet(-bytes) > heap.entriesToReplay()) {
                 judging.coolDown();
             }
             judging.applied(entry, commit);
@@ -166,10 +167,18 @@ final class ShardJudge {
                 case AWAITED_OPENING -> threads.openings(true);
                 case SPARE_OPENING -> threads.openings(false);
             };
+            int spare = kind == Task.Kind.SPARE_OPENING ? 1 : 0;
+            threads.spareOpeningCount.addAndGet(spare);
             reader.execute(() -> {
                 task.run();
+                threads.spareOpeningCount.addAndGet(-spare);
                 post(task::finish);
             });
+        }
+
+        @Override
+        public long heapForSpareOpening() {
+            return heap.effectsForOpenings() / Math.max(1, threads.spareOpeningCount.get());
         }
 
         @Override
