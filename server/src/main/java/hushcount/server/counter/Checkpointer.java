@@ -1,14 +1,12 @@
 package hushcount.server.counter;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import hushcount.formats.Minutes;
-import hushcount.server.counter.copy.ShardStore;
-import hushcount.server.counter.copy.JournalSeal;
-import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.formats.Minutes;
+import hushcount.server.counter.copy.JournalSeal;
 import hushcount.server.counter.copy.ShardCopy;
+import hushcount.server.counter.copy.ShardStore;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
@@ -16,10 +14,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** 
+/**
  * Opens and deletes copies, and makes their agreed minutes durable, for which each release waits. If the journal can do that, the
  * checkpoints follow the release, one copy at a time.
  */
@@ -40,14 +40,14 @@ final class Checkpointer implements AutoCloseable {
     private final Worker worker;
     private final ShardWorkers lanes;
     private @Nullable View followed;
- private long sealedNanos;
+    private long sealedNanos;
 
     Checkpointer(Environment env, Copies copies, Journal journal, ClusterView views, Runnable onChange) {
         worker = new Worker(env, "counter-saver", Urgency.RELEASE, this::step);
         lanes = new ShardWorkers(env, "counter-saver", Urgency.RELEASE, MOST_LANES);
         this.env = env;
- this.journal = journal;
- this.copies = copies;
+        this.journal = journal;
+        this.copies = copies;
         this.views = views;
         this.onChange = onChange;
     }
@@ -92,7 +92,8 @@ final class Checkpointer implements AutoCloseable {
 
     private void follow(View view) throws IOException {
         // A copy that leaves this node takes only its own folder along.
-        if (followed != null && !followed.topology().counters().equals(view.topology().counters())) {
+        if (followed != null
+                && !followed.topology().counters().equals(view.topology().counters())) {
             save(stores(ShardStore::restsOnJournal), view);
         }
         journal.follow(view.progress().nextMinute());
@@ -105,7 +106,8 @@ final class Checkpointer implements AutoCloseable {
     private Duration emptyJournal(View view) throws IOException {
         List<ShardStore> resting = stores(ShardStore::restsOnJournal);
         deleteJournalFiles(view, resting);
- if (resting.isEmpty()) { return REST;
+        if (resting.isEmpty()) {
+            return REST;
         }
         Duration wait = AFTER_SEAL.minusNanos(env.nanoTime() - sealedNanos);
         if (wait.isPositive()) {
@@ -119,7 +121,8 @@ final class Checkpointer implements AutoCloseable {
     }
 
     private void deleteJournalFiles(View view, List<ShardStore> resting) throws IOException {
-        int durable = copies.all().stream().mapToInt(ShardCopy::durableMinute).min().orElse(Integer.MAX_VALUE);
+        int durable =
+                copies.all().stream().mapToInt(ShardCopy::durableMinute).min().orElse(Integer.MAX_VALUE);
         int expired = Minutes.firstOf(view.schedule().firstStoredDay()) - 1;
         // A halted controller may have forgotten some of this node's copies.
         journal.deleteInheritedThrough(view.progress().halted() ? expired : Math.max(durable, expired));

@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.OpenArchives;
@@ -9,6 +8,7 @@ import hushcount.server.counter.copy.ShardDirectory;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Placement;
 import hushcount.server.view.View;
@@ -34,7 +34,7 @@ final class Copies implements AutoCloseable {
     private final KeyHasher hasher;
     private final ShardCopy.KnownKeySource knownKeys;
     private final Pages pages;
- private final Journal journal;
+    private final Journal journal;
     private final OpenArchives openArchives = new OpenArchives();
     private final Map<Integer, ShardCopy> byShard = new ConcurrentSkipListMap<>();
 
@@ -47,12 +47,18 @@ final class Copies implements AutoCloseable {
     private final Map<Integer, ShardDirectory> toHandOver = new HashMap<>();
     private boolean closed;
 
-    Copies(Environment env, Path root, Journal journal, String self, KeyHasher hasher, ShardCopy.KnownKeySource knownKeys) {
+    Copies(
+            Environment env,
+            Path root,
+            Journal journal,
+            String self,
+            KeyHasher hasher,
+            ShardCopy.KnownKeySource knownKeys) {
         this.knownKeys = knownKeys;
         this.env = env;
         restoring = new Semaphore(env.processors());
         this.root = root;
- this.journal = journal;
+        this.journal = journal;
         this.self = self;
         this.hasher = hasher;
         this.pages = new Pages(root, env.memoryBytes());
@@ -88,7 +94,8 @@ final class Copies implements AutoCloseable {
                 byShard.put(
                         shard,
                         new ShardCopy(
-                                new ShardStore(shard, directory(shard), hasher, pages, journal, openArchives, restoring),
+                                new ShardStore(
+                                        shard, directory(shard), hasher, pages, journal, openArchives, restoring),
                                 knownKeys));
             }
         }

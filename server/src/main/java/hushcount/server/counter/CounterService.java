@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -14,6 +13,7 @@ import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.serve.ClusterReader;
 import hushcount.server.counter.serve.ReadServer;
@@ -44,7 +44,7 @@ public final class CounterService implements AutoCloseable {
 
     private final ClusterView views;
     private final Journal journal;
- private final Copies copies;
+    private final Copies copies;
     private final Driver driver;
     private final Checkpointer checkpointer;
     private final ArchiveMaintenance maintenance;
@@ -54,7 +54,7 @@ public final class CounterService implements AutoCloseable {
     private final Worker handing;
 
     /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
- public CounterService(
+    public CounterService(
             Environment env,
             Genesis genesis,
             Path directory,
@@ -64,10 +64,13 @@ public final class CounterService implements AutoCloseable {
             FileCopier copier,
             DiskGuard disk,
             LocalFiles files,
-            int leastJournalBytes, PrometheusRegistry metrics) { KeyHasher hasher = new KeyHasher(genesis.countKey());
+            int leastJournalBytes,
+            PrometheusRegistry metrics) {
+        KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
- copies = new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
+        copies =
+                new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
@@ -173,7 +176,7 @@ public final class CounterService implements AutoCloseable {
         handing.close();
         server.close();
         copies.close();
- journal.close();
+        journal.close();
     }
 
     private Duration handOver(Handover handover) throws IOException {

@@ -1,8 +1,8 @@
 package hushcount.server.node;
 
-import hushcount.server.counter.journal.Journal;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.http.HttpApi;
 import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
@@ -82,7 +82,8 @@ public final class Node implements AutoCloseable {
                 peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
-                LedgerLimits.DEFAULT, Journal.USUAL_LEAST_BYTES,
+                LedgerLimits.DEFAULT,
+                Journal.USUAL_LEAST_BYTES,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));

@@ -90,7 +90,8 @@ public final class Services implements AutoCloseable {
             AddressBook addressBook,
             Raft replicas,
             HeapLender heap,
-            LedgerLimits limits, int leastJournalBytes,
+            LedgerLimits limits,
+            int leastJournalBytes,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -125,7 +126,17 @@ public final class Services implements AutoCloseable {
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));
             counter = running.keep(new CounterService(
-                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, leastJournalBytes, metrics));
+                    env,
+                    genesis,
+                    data.resolve("counter"),
+                    link,
+                    anyCell,
+                    ledger.feed(),
+                    copier,
+                    disk,
+                    files,
+                    leastJournalBytes,
+                    metrics));
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);

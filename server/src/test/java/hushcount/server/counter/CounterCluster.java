@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.counter.journal.Journal;
 import static hushcount.fixtures.Eventually.await;
 
 import hushcount.env.Environment;
@@ -11,6 +10,7 @@ import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Genesis.HashKey;
@@ -63,9 +63,9 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     final Set<String> withinReserve = ConcurrentHashMap.newKeySet();
 
     /** For the nodes that start from now on. */
- int leastJournalBytes = Journal.USUAL_LEAST_BYTES;
+    int leastJournalBytes = Journal.USUAL_LEAST_BYTES;
 
- private final Path root;
+    private final Path root;
     private final Random random;
     private final Map<Integer, Reference> references = new TreeMap<>();
     private final Map<Integer, Day> days = new TreeMap<>();
@@ -113,7 +113,8 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 copier,
                 new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
-                leastJournalBytes, new PrometheusRegistry());
+                leastJournalBytes,
+                new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }
 

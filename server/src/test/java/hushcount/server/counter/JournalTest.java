@@ -6,11 +6,11 @@ import static hushcount.server.counter.CounterCluster.SHARDS;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.journal.Journal;
-import hushcount.env.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ class JournalTest {
             cluster.playThrough(minute + 1);
             cluster.awaitWhole();
             new Expect(cluster, DAY).everySeries();
-new Expect(cluster, DAY).newest();
+            new Expect(cluster, DAY).newest();
             Eventually.await("the journal's end", () -> Files.notExists(journal));
         }
     }
@@ -57,7 +57,7 @@ new Expect(cluster, DAY).newest();
             cluster.start(NODE);
             cluster.awaitWhole();
             new Expect(cluster, DAY).everySeries();
-new Expect(cluster, DAY).newest();
+            new Expect(cluster, DAY).newest();
         }
     }
 
@@ -65,7 +65,10 @@ new Expect(cluster, DAY).newest();
     void aJournalContinuesNoLogButItsOwn() throws IOException {
         try (var own = new CounterCluster(root.resolve("own"), 7, Parameters.DEFAULT, MIDNIGHT, NODE);
                 var other = new CounterCluster(root.resolve("other"), 8, Parameters.DEFAULT, MIDNIGHT, NODE);
-                var journal = new Journal(Environment.SYSTEM, crashBeforeCheckpointsOf(MIDNIGHT + 1, own).getParent(), 0)) {
+                var journal = new Journal(
+                        Environment.SYSTEM,
+                        crashBeforeCheckpointsOf(MIDNIGHT + 1, own).getParent(),
+                        0)) {
             crashBeforeCheckpointsOf(MIDNIGHT + 1, other);
             journal.follow(MIDNIGHT + 2);
             assertThat(continues(journal, own)).isTrue();

@@ -1,8 +1,5 @@
 package hushcount.server.counter.copy;
 
-import java.util.OptionalInt;
-import hushcount.server.counter.journal.Journal;
-import hushcount.server.counter.journal.ClosedMinute;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Checkpoint;
@@ -10,6 +7,8 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.MinuteStamp;
+import hushcount.server.counter.journal.ClosedMinute;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.view.Publication;
@@ -17,6 +16,7 @@ import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -38,7 +38,7 @@ final class LiveDay implements AutoCloseable {
     private volatile int journaledMinute;
 
     LiveDay(Journal journal, DayTally tally, DayLog log) {
- tally.journalIn(journal::begin);
+        tally.journalIn(journal::begin);
         this.tally = tally;
         this.log = log;
     }
@@ -136,7 +136,8 @@ final class LiveDay implements AutoCloseable {
             return Optional.empty();
         }
         long savedKeys = DayContents.fingerprintOfKeys(saved());
-        return get(_ -> tally.savedMinute() == minute - 1 ? Optional.of(tally.firstUnsaved(savedKeys)) : Optional.empty());
+        return get(
+                _ -> tally.savedMinute() == minute - 1 ? Optional.of(tally.firstUnsaved(savedKeys)) : Optional.empty());
     }
 
     void journaled(int minute) {

@@ -83,7 +83,7 @@ final class Recovery {
         NavigableSet<Integer> days = store.directory.logs();
         store.liveDays().forEach(day -> days.add(day.identity().day()));
         days.addAll(store.journal.inheritedDays());
- Optional<Commit> newest = Optional.empty();
+        Optional<Commit> newest = Optional.empty();
         for (int day : days.tailSet(view.schedule().firstStoredDay())) {
             if (store.archivedDays().contains(day) && store.live(day) == null) {
                 // A crash came between making the archive and deleting the log.

@@ -1,11 +1,9 @@
 package hushcount.server.counter.copy;
 
-import java.util.function.IntPredicate;
-import hushcount.server.counter.file.Checkpoint;
-import hushcount.server.counter.journal.Journal;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Archive;
+import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
@@ -13,6 +11,7 @@ import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
@@ -37,6 +36,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,7 @@ public final class ShardStore implements AutoCloseable {
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
- final Journal journal;
+    final Journal journal;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
     private final NavigableSet<Integer> archived = new ConcurrentSkipListSet<>();
@@ -75,14 +75,20 @@ public final class ShardStore implements AutoCloseable {
     private record End(int minute, long digest) {}
 
     public ShardStore(
-            int shard, Path root, KeyHasher hasher, Pages pages, Journal journal, OpenArchives openArchives, Semaphore restoring)
+            int shard,
+            Path root,
+            KeyHasher hasher,
+            Pages pages,
+            Journal journal,
+            OpenArchives openArchives,
+            Semaphore restoring)
             throws IOException {
         this.restoring = restoring;
         this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
- this.journal = journal;
+        this.journal = journal;
         this.openArchives = openArchives;
         directory.deleteScratch();
         unusedLogs = new UnusedLogs(directory);
@@ -350,8 +356,10 @@ public final class ShardStore implements AutoCloseable {
     LiveDay begin(Plan plan, int origin, int firstMinute, byte[] position) {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
-        LiveDay begun = new LiveDay(journal, 
-                new DayTally(identity, plan, hasher, pages, firstMinute, position), new DayLog(directory.log(day)));
+        LiveDay begun = new LiveDay(
+                journal,
+                new DayTally(identity, plan, hasher, pages, firstMinute, position),
+                new DayLog(directory.log(day)));
         live.put(day, begun);
         return begun;
     }
@@ -366,8 +374,8 @@ public final class ShardStore implements AutoCloseable {
         DayLog log = new DayLog(directory.log(day));
         LiveDay loaded = null;
         try {
- recoverIfPresent(log);
- DayContents contents = log.contents();
+            recoverIfPresent(log);
+            DayContents contents = log.contents();
             if (contents != null && unusedLogs.spareUnreadEnd(requireOwn(contents, day), view)) {
                 log.close();
                 log = new DayLog(directory.log(day));
@@ -436,7 +444,10 @@ public final class ShardStore implements AutoCloseable {
     /** Puts in place, to be loaded, the newest of its own unused logs that is sound by now and reaches past a minute. */
     synchronized boolean takeBackNewest(View view, int pastMinute) throws IOException {
         for (int day : unusedLogs.days().reversed()) {
-            if (takeBack(view, day, pastMinute)) { return true; } }
+            if (takeBack(view, day, pastMinute)) {
+                return true;
+            }
+        }
         // A journal that could not be read at the last load may be sound by now too.
         return live.values().stream()
                 .flatMap(day -> journal.checkpointAfter(shard, day.identity().day(), day.saved()).stream())

@@ -30,7 +30,9 @@ final class UnusedLogs {
     /** Saves a day, without harm to a log that it was not loaded from. */
     void save(LiveDay day, View view) throws IOException {
         int number = day.identity().day();
-        if (day.saved() == null && day.hasUnsavedRelease(view)) { makeWay(number); }
+        if (day.saved() == null && day.hasUnsavedRelease(view)) {
+            makeWay(number);
+        }
         day.save(view);
         deleteIfReplaced(day, view);
     }

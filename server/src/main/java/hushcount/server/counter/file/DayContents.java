@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record DayContents(MemorySegment file, List<Section> sections, Commit commit) {
     private static final long FINGERPRINT_MIXER = 0x9e37_79b9_7f4a_7c15L;
 
-/** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
+    /** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
     static Optional<DayContents> scan(MemorySegment file, boolean mayBeTorn) {
         List<Section> all = SectionHeader.walk(file, 0);
         dropAfterLastCommit(all);

@@ -1,6 +1,5 @@
 package hushcount.server.counter.journal;
 
-import java.util.function.IntPredicate;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -19,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +84,8 @@ public final class Journal implements AutoCloseable {
         if (file == null) {
             return List.of();
         }
-        List<ClosedMinute> whole = shards.stream().filter(shard -> shard.trail().isIn(file)).toList();
+        List<ClosedMinute> whole =
+                shards.stream().filter(shard -> shard.trail().isIn(file)).toList();
         try {
             return !whole.isEmpty() && file.seal(whole) ? whole : List.of();
         } catch (IOException | RuntimeException | InternalError e) {
@@ -137,9 +138,11 @@ public final class Journal implements AutoCloseable {
             try {
                 file.close();
             } catch (IOException e) {
-                LOG.debug("An unfinished journal could not be closed", e); } }
- own.clear();
- inherited.clear();
+                LOG.debug("An unfinished journal could not be closed", e);
+            }
+        }
+        own.clear();
+        inherited.clear();
     }
 
     private Optional<Checkpoint> replay(int minute, int shard, @Nullable DayContents log) {
@@ -156,9 +159,14 @@ public final class Journal implements AutoCloseable {
         for (MinuteFile file : own.values()) {
             try {
                 if (isWorthWriting(file)) {
-                    file.writeWaiting(); } else if (!file.isOpen()) { file.close(); }
+                    file.writeWaiting();
+                } else if (!file.isOpen()) {
+                    file.close();
+                }
             } catch (IOException e) {
-                LOG.warn("The counters' journal cannot be written, so the release waits for checkpoints: {}", e.toString());
+                LOG.warn(
+                        "The counters' journal cannot be written, so the release waits for checkpoints: {}",
+                        e.toString());
             }
         }
         return BETWEEN_WRITES;

@@ -29,7 +29,7 @@ final class MinuteFile {
     private long waitingBytes;
     private long bytes;
     private volatile boolean open = true;
- private boolean sealed;
+    private boolean sealed;
 
     MinuteFile(Path path, long mostWaitingBytes) {
         this.path = path;
@@ -95,7 +95,7 @@ final class MinuteFile {
             output().finish();
             // By its name, which shows if the file was deleted meanwhile.
             Directories.sync(path);
- sealed = true;
+            sealed = true;
             return true;
         } finally {
             writing.unlock();
@@ -108,8 +108,10 @@ final class MinuteFile {
         giveUp();
         writing.lock();
         try (DirectOutput closing = output) {
- output = null;
- if (closing != null && !sealed) { Files.deleteIfExists(path); }
+            output = null;
+            if (closing != null && !sealed) {
+                Files.deleteIfExists(path);
+            }
         } finally {
             writing.unlock();
         }

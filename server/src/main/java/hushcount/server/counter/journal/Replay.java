@@ -45,7 +45,8 @@ final class Replay {
      * @param minute of the day
      * @param log it ends with the minute before; null if the day has none
      */
-    static Optional<Checkpoint> checkpoint(Path path, int minute, int shard, @Nullable DayContents log) throws IOException {
+    static Optional<Checkpoint> checkpoint(Path path, int minute, int shard, @Nullable DayContents log)
+            throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
             ByteReader index = Entry.readIndex(file).content();
             index.expectVersion(Entry.VERSION, path.toString());
@@ -61,7 +62,8 @@ final class Replay {
         }
     }
 
-    private static Checkpoint checkpoint(FileChannel file, long last, int minute, @Nullable DayContents log) throws IOException {
+    private static Checkpoint checkpoint(FileChannel file, long last, int minute, @Nullable DayContents log)
+            throws IOException {
         Entry entry = Entry.read(file, last);
         Commit commit = Commit.read(section(entry, minute));
         try (Arena arena = Arena.ofConfined()) {
@@ -108,10 +110,13 @@ final class Replay {
         changed.or(listed);
         if (!changed.isEmpty()) {
             var run = new Run.OfMinute(minute, changed.cardinality(), listed);
-            changed.stream().forEach(ordinal -> run.add(new int[] {ordinal}, new long[] {counts.getAtIndex(JAVA_LONG, ordinal)}, 1));
+            changed.stream()
+                    .forEach(ordinal ->
+                            run.add(new int[] {ordinal}, new long[] {counts.getAtIndex(JAVA_LONG, ordinal)}, 1));
             sections.add(run.finish());
         }
-        ByteWriter keys = new ByteWriter(ids.stream().mapToInt(ByteReader::remaining).sum());
+        ByteWriter keys =
+                new ByteWriter(ids.stream().mapToInt(ByteReader::remaining).sum());
         ids.forEach(part -> append(part, keys));
         return new Checkpoint(Section.of(Kind.KEYS, minute, minute, keys), List.copyOf(sections), commit);
     }

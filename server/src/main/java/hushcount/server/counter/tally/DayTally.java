@@ -1,9 +1,5 @@
 package hushcount.server.counter.tally;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
-import hushcount.server.counter.journal.ClosedMinute;
-import hushcount.server.counter.journal.Trail;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Rise;
@@ -20,6 +16,8 @@ import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.journal.ClosedMinute;
+import hushcount.server.counter.journal.Trail;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
@@ -31,8 +29,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one counter shard's day. It takes the open minute's rows from every ledger, in any order, and
@@ -140,7 +140,7 @@ public final class DayTally implements AutoCloseable {
         }
         commit.stamps().toArray(tally.stamps);
         tally.stampCount = commit.stamps().size();
- tally.journaledKeyCount = commit.keyCount();
+        tally.journaledKeyCount = commit.keyCount();
         tally.readFrom(log, tally.keys.index());
         return tally;
     }
@@ -179,7 +179,7 @@ public final class DayTally implements AutoCloseable {
             slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
             open.expectSeed(salting.seedOf(midnight + open.minute()));
             open.add(slices, trail());
- journalNewKeys();
+            journalNewKeys();
         }
     }
 
@@ -226,7 +226,7 @@ public final class DayTally implements AutoCloseable {
         }
         writeRun();
         Trail ofMinute = trail();
- byte[] position = streams.position();
+        byte[] position = streams.position();
         seeds[minute] = salting.seedOf(midnight + minute);
         rowSums[minute] += seeds[minute];
         open.addSeed(seeds[minute]);
@@ -249,8 +249,8 @@ public final class DayTally implements AutoCloseable {
         // Last, so that whoever sees the stamp sees the minute's history.
         stampCount = count + 1;
         journalNewKeys();
- unsaved.add(new Unsaved(added, keyCount(), position, ofMinute));
- trail = null;
+        unsaved.add(new Unsaved(added, keyCount(), position, ofMinute));
+        trail = null;
         unsavedBytes += unsaved.getLast().bytes();
         streams.openNextMinute();
         return true;
@@ -308,13 +308,16 @@ public final class DayTally implements AutoCloseable {
                 .toList();
         return new Checkpoint(
                 Section.of(Kind.KEYS, from - midnight, through - midnight, keys.ids(savedKeyCount, last.keyCount())),
-                sections, commitThrough(through));
+                sections,
+                commitThrough(through));
     }
 
     /** What the journal lacks of the first minute that is closed and not saved. */
     public ClosedMinute firstUnsaved(long savedKeys) {
         Unsaved first = unsaved.getFirst();
-        List<Section> listings = first.sections().stream().filter(section -> section.kind() != Kind.RUN).toList();
+        List<Section> listings = first.sections().stream()
+                .filter(section -> section.kind() != Kind.RUN)
+                .toList();
         return new ClosedMinute(first.trail(), listings, commitThrough(savedMinute() + 1), savedKeys);
     }
 
@@ -355,7 +358,7 @@ public final class DayTally implements AutoCloseable {
             List<Section> run = takeRun(unwritten);
             Unsaved last = unsaved.removeLast();
             unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position(), last.trail()));
- unsavedBytes += unsaved.getLast().bytes() - last.bytes();
+            unsavedBytes += unsaved.getLast().bytes() - last.bytes();
             history = new History(plan, history.salts(), history.keys(), joined(history.sections(), run), null);
         }
     }

@@ -1,6 +1,5 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.counter.journal.Trail;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
@@ -12,6 +11,7 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.journal.Trail;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;
 import java.util.ArrayList;
@@ -116,11 +116,14 @@ final class OpenMinute {
                 factor = Math.max(factor, TagRow.factorOf(slice));
                 continue;
             }
-            for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) { count(rows, trail);
+            for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {
+                count(rows, trail);
             }
         }
-        if (rows.keys.size > 0) { count(rows, trail); }
- trail.endRows();
+        if (rows.keys.size > 0) {
+            count(rows, trail);
+        }
+        trail.endRows();
         candidates.setNewBars();
     }
 
@@ -196,8 +199,9 @@ final class OpenMinute {
         rows.hash(hasher);
         keys.internTags(rows.keys);
         for (int next = counts.addPlainRows(rows.keys, rows.deltas, lowestFloor, highestFloor) - 1; next >= 0; next--) {
-            addRow(rows, rows.keys.left[next]); }
- trail.addRows(rows.keys.ordinals, rows.deltas, rows.keys.size);
+            addRow(rows, rows.keys.left[next]);
+        }
+        trail.addRows(rows.keys.ordinals, rows.deltas, rows.keys.size);
         rows.clear();
     }
 
@@ -205,7 +209,7 @@ final class OpenMinute {
         int tag = rows.keys.tags[i];
         long fingerprint = rows.keys.fingerprints[i];
         int ordinal = keys.intern(tag, fingerprint);
- rows.keys.ordinals[i] = ordinal;
+        rows.keys.ordinals[i] = ordinal;
         long before = counts.add(ordinal, tag, fingerprint, rows.deltas[i]);
         long floor = plan.calibration().floor(KeyCodec.keyIndex(rows.bytes, rows.offsets[i]));
         if (before < floor && before + rows.deltas[i] >= floor) {

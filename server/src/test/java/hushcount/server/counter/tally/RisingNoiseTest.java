@@ -1,6 +1,5 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.counter.journal.Trail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapChooser;
@@ -10,6 +9,7 @@ import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.Reference;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
+import hushcount.server.counter.journal.Trail;
 import hushcount.server.identity.Genesis.HashKey;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
@@ -29,9 +29,11 @@ class RisingNoiseTest {
             Candidates candidates = new Candidates(plan, Salts.NONE, hasher, table.entries(), pages, 0);
             OpenMinute open = new OpenMinute(plan, Salts.NONE, hasher, table, candidates, 0);
             for (int[] factorsOfLedgers : new int[][] {{1, 1, 1}, {1, 8, 1}, {8, 8, 1}, {250, 8, 1}, {1, 1, 1}}) {
-                open.add(IntStream.of(factorsOfLedgers)
-                        .mapToObj(RisingNoiseTest::seal)
-                        .toList(), Trail.none());
+                open.add(
+                        IntStream.of(factorsOfLedgers)
+                                .mapToObj(RisingNoiseTest::seal)
+                                .toList(),
+                        Trail.none());
                 var _ = open.close(section -> section);
             }
             assertThat(open.salts().rises()).containsExactly(new Rise(1, 8), new Rise(3, 250));
