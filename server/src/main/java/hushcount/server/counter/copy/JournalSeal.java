@@ -30,7 +30,7 @@ public final class JournalSeal {
         }
         byShard.keySet()
                 .retainAll(journal.seal(minute, closed).stream()
-                        .map(sealed -> sealed.commit().identity().shard())
+                        .map(served -> served.commit().identity().shard())
                         .toList());
         byShard.values().forEach(live -> live.journaled(minute));
         return !byShard.isEmpty();
