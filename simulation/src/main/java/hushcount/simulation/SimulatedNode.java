@@ -262,7 +262,7 @@ final class SimulatedNode {
                             new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()), world),
                     HeapLender.UNLIMITED,
                     LedgerLimits.TINY,
- /* leastJournalBytes= */ 256,
+                    /* leastJournalBytes= */ 256,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));

@@ -1,6 +1,5 @@
 package hushcount.bench.counter;
 
-import hushcount.server.counter.journal.Journal;
 import hushcount.bench.StandInController;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
@@ -11,6 +10,7 @@ import hushcount.privacy.Parameters;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.counter.CounterService;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.DeltaFeed;
@@ -84,7 +84,8 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                 copier,
                 DiskGuard.none(),
                 _ -> Optional.empty(),
-                Journal.USUAL_LEAST_BYTES, metrics);
+                Journal.USUAL_LEAST_BYTES,
+                metrics);
     }
 
     CounterService service() {
