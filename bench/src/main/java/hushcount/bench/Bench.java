@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.bench.reads.ReadsBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.accuracy.ListingBenchmark;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             PeerBenchmark.class,
             QuestionsBenchmark.class,
             ControllerBenchmark.class,
+            ReadsBenchmark.class,
             RecoveryBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,

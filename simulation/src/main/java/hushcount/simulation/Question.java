@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.read.chart.ChartReader;
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
@@ -67,6 +68,7 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         Selection all = new Selection(Set.copyOf(fields), Map.of(), "");
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
+        Listings listings = new Listings(api.env(), counters, api.charts().reader(counters, Catalogue.EMPTY), Catalogue.EMPTY, Room.UNLIMITED);
         return switch (kind) {
             case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->
@@ -93,17 +95,17 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         Room.UNLIMITED),
                                 key);
             case DOWNLOAD ->
-                new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).all(release, all, false);
+                listings.all(release, all, false);
             case SEARCH ->
-                new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                listings
                         .all(
                                 release,
                                 new Selection(
                                         Set.copyOf(fields), keyIndex == 0 ? Map.of("region", region) : Map.of(), "t"),
                                 true);
-            case TOP -> new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).top(release, all, 3);
+            case TOP -> listings.top(release, all, 3);
             case RISERS ->
-                new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).risers(release, period, all, 3);
+                listings.risers(release, period, all, 3);
         };
     }
 

@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.read.chart.Charts;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.privacy.noise.Salts;
@@ -68,7 +69,7 @@ final class SimulatedNode {
     private boolean installed;
 
     /** What an HTTP request has to work with. */
-    record Api(Environment env, Services services, Releases releases) {}
+    record Api(Environment env, Services services, Releases releases, Charts charts) {}
 
     interface Request<T> {
         T answer(Api api) throws IOException, InterruptedException, ExecutionException;
@@ -273,7 +274,7 @@ final class SimulatedNode {
                     watcher.accept(Objects.requireNonNull(services.link.current()));
                 }
             });
-            Api api = new Api(process, services, new Releases(process, services.link, services.link));
+            Api api = new Api(process, services, new Releases(process, services.link, services.link), new Charts(process, process.maxHeapBytes() / 10));
             services.join(List::of);
             born.started.complete(api);
         } catch (IOException e) {

@@ -42,7 +42,7 @@ public final class Catalogue {
     public static final Map<String, String> NAME_COLUMNS = Map.of("artist_id", "artist", "album_id", "album");
 
     public static final Catalogue EMPTY =
-            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0, null), 0, 0);
+            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0, null), 0, 0, new RecentRows(1));
 
     static final int VERSION = 3;
     static final int VERSION_WITHOUT_HISTORY = 2;
@@ -117,9 +117,10 @@ public final class Catalogue {
     /** This one, without its scope. */
     private final Catalogue whole;
 
-    private volatile List<Row> lastFound = List.of();
+    private final RecentRows recent;
 
-    private Catalogue(String id, Bytes file, Summary summary, int firstIndex, int storedDetails) {
+    private Catalogue(String id, Bytes file, Summary summary, int firstIndex, int storedDetails, RecentRows recent) {
+        this.recent = recent;
         this.storedDetails = storedDetails;
         edition = new History.Edition(id, summary.rows, summary.columns);
         History.Size past = summary.history;
@@ -132,7 +133,8 @@ public final class Catalogue {
         whole = this;
     }
 
-    private Catalogue(Catalogue source, int editionNumber, History.Edition edition, Scope scope) {
+    private Catalogue(Catalogue source, int editionNumber, History.Edition edition, Scope scope, RecentRows recent) {
+        this.recent = recent;
         file = source.file;
         summary = source.summary;
         firstIndex = source.firstIndex;
@@ -144,9 +146,14 @@ public final class Catalogue {
         whole = scope.equals(Scope.ALL) ? this : source;
     }
 
+    /** The same catalogue without a scope, for another request. It shares the remembered rows, but reads its own blocks of this file. */
+    public Catalogue reopened(CheckedFile content) {
+        return new Catalogue(id(), content.reader()::at, summary, firstIndex, storedDetails, recent);
+    }
+
     /** The same catalogue, as if it had only the rows that the scope shows. */
     public Catalogue within(Scope narrower) {
-        return narrower.equals(Scope.ALL) ? whole : new Catalogue(whole, editionNumber, edition, narrower);
+        return narrower.equals(Scope.ALL) ? whole : new Catalogue(whole, editionNumber, edition, narrower, recent);
     }
 
     /**
@@ -159,7 +166,7 @@ public final class Catalogue {
         }
         History past = history;
         return past.numberOf(id).stream()
-                .mapToObj(number -> new Catalogue(whole, number, past.edition(number), Scope.ALL).within(scope))
+                .mapToObj(number -> new Catalogue(whole, number, past.edition(number), Scope.ALL, new RecentRows(1)).within(scope))
                 .findFirst();
     }
 
@@ -206,7 +213,13 @@ public final class Catalogue {
         return id.isEmpty() ? Optional.of(EMPTY) : files.content(id).map(content -> read(id, content));
     }
 
+    /** It remembers one item, since listed rows come in the order of their keys, where an item's regions follow each other. */
     static Catalogue read(String id, CheckedFile content) {
+        return read(id, content, 1);
+    }
+
+    /** One that keeps the rows of so many items on the heap. */
+    public static Catalogue read(String id, CheckedFile content, int rememberedItems) {
         CheckedFile.Reader file = content.reader();
         int end = Math.toIntExact(content.size() - 2 * Integer.BYTES);
         ByteBuffer tail = file.at(end, 2 * Integer.BYTES);
@@ -221,7 +234,7 @@ public final class Catalogue {
                 file::at,
                 summary,
                 Math.toIntExact(end - json.length - summary.indexBytes()),
-                version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size());
+                version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size(), new RecentRows(rememberedItems));
     }
 
     /** By which another node finds the same catalogue. */
@@ -264,16 +277,7 @@ public final class Catalogue {
                     ? all
                     : all.stream().filter(this::shows).toList();
         }
-        // Listed rows come in the order of their keys, so an item's regions follow each other.
-        List<Row> rows = lastFound;
-        if (rows.isEmpty() || !rows.getFirst().item.equals(item)) {
-            rows = rowOffsetsOf(item)
-                    .mapToObj(this::rowAt)
-                    .filter(row -> row.item.equals(item))
-                    .toList();
-            lastFound = rows;
-        }
-        return rows;
+        return recent.of(item, () -> rowOffsetsOf(item).mapToObj(this::rowAt).filter(row -> row.item.equals(item)).toList());
     }
 
     /** The items that have a row with all of these details, of which there must be one, in the order of those rows. */

@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import hushcount.server.read.Ranking;
+import hushcount.server.read.release.Stop;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -38,17 +40,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The analysts' requests. */
 final class ReadEndpoints {
-    /** Two pages of rows, and a Parquet row group. */
-    private static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
-
     /** With room for the groups of a top. */
-    static final long SMALL_DOWNLOAD_HEAP_BYTES = DOWNLOAD_HEAP_BYTES + (4 << 20);
+    static final long SMALL_DOWNLOAD_HEAP_BYTES = Listings.PAGES_HEAP_BYTES + (4 << 20);
 
     private static final int MOST_BODY_MEBIBYTES = 32;
     /** It is read in blocks, which are then joined. */
     private static final int HEAP_PER_BODY_BYTE = 2;
 
-    private static final int BULK_TOP_ROWS = 100;
     private static final int USUAL_TOP_ROWS = 10;
 
     private final ClusterView views;
@@ -236,7 +234,7 @@ final class ReadEndpoints {
 
     /** For a read that goes through the listed rows, page by page. */
     static void makeRoomForPages(Exchange exchange) throws InterruptedException {
-        exchange.reserve(DOWNLOAD_HEAP_BYTES);
+        exchange.reserve(Listings.PAGES_HEAP_BYTES);
         exchange.reply().takeTurn();
     }
 
@@ -249,15 +247,7 @@ final class ReadEndpoints {
         List<String> groupBy = query.names("group_by");
         Selection selection = query.selection();
         Release release = release(exchange, minute, selection.fields(), null);
-        if (groupBy != null) {
-            makeRoomForPages(exchange);
-            send(exchange, listings(exchange, release).topGroups(release, null, selection, groupBy, n), format);
-            return;
-        }
-        if (n > BULK_TOP_ROWS) {
-            exchange.reply().takeTurn();
-        }
-        send(exchange, listings(exchange, release).top(release, selection, n), format);
+        rank(exchange, new Stop(release, null), new Ranking.Question(selection, groupBy, n, format));
     }
 
     private void risers(Exchange exchange) throws IOException, InterruptedException {
@@ -274,15 +264,11 @@ final class ReadEndpoints {
         Selection selection = query.selection();
         Release release = release(exchange, minute, selection.fields(), given);
         Period period = Objects.requireNonNull(times.since(given, release));
-        if (groupBy != null || period.spansDays()) {
-            makeRoomForPages(exchange);
-        }
-        if (groupBy != null) {
-            send(exchange, listings(exchange, release).topGroups(release, period, selection, groupBy, n), format);
-            return;
-        }
-        exchange.reply().takeTurn();
-        send(exchange, listings(exchange, release).risers(release, period, selection, n), format);
+        rank(exchange, new Stop(period), new Ranking.Question(selection, groupBy, n, format));
+    }
+
+    private void rank(Exchange exchange, Stop stop, Ranking.Question question) throws IOException, InterruptedException {
+        access.ranking(exchange.token(), stop, question, new ReadRoom(exchange)).write(counted -> open(exchange, counted, question.format()));
     }
 
     private LookUps lookUps(Exchange exchange, int minute) {
@@ -296,7 +282,7 @@ final class ReadEndpoints {
             if (!FieldValues.qualifies(name, release)) {
                 return List.of();
             }
-            room.reserve(DOWNLOAD_HEAP_BYTES);
+            room.reserve(Listings.PAGES_HEAP_BYTES);
             room.takeTurn();
             return FieldValues.of(name, release, listings(exchange, release));
         });
@@ -340,10 +326,14 @@ final class ReadEndpoints {
     }
 
     private static void send(Exchange exchange, Table table, RowFormat format) throws IOException {
+        table.writeTo(open(exchange, table.counted(), format), format);
+    }
+
+    private static Reply open(Exchange exchange, Counted counted, RowFormat format) {
         if (format == RowFormat.CSV || format == RowFormat.NDJSON) {
             exchange.reply().requireChunksIfLarge();
         }
-        exchange.reply().header(Counted.HEADER, table.counted().word());
-        table.writeTo(exchange.reply().start(200, format.mediaType()), format);
+        exchange.reply().header(Counted.HEADER, counted.word());
+        return exchange.reply().start(200, format.mediaType());
     }
 }

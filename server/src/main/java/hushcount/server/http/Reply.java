@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.wire.ByteWriter;
@@ -113,6 +114,7 @@ final class Reply extends OutputStream {
 
     /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
     void takeTurn() throws InterruptedException {
+        Urgency.BULK.adopt();
         hasTurn = hasTurn || turns.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS);
         if (!hasTurn) {
             throw Admission.busy();

@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
@@ -31,7 +33,10 @@ final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     /** These are short, and keep their thread's high priority. */
-    private static final Set<String> URGENT = Set.of("GET /v1/counts", "GET /v1/releases/latest", "GET /v1/top");
+    private static final Set<String> URGENT = Set.of("GET /v1/counts", "GET /v1/releases/latest", "GET /v1/top", "GET /v1/risers");
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<Long> COUNTED_NANOS = ThreadLocal.withInitial(() -> 0L);
 
     private static final Set<String> ABOUT_THIS_NODE = Set.of("/metrics", "/v1/status");
 
@@ -85,7 +90,7 @@ final class Router extends Handler.Abstract {
             String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
             Route route = find(request.getMethod(), path, reply);
             name = route.method() + " " + route.path();
-            (URGENT.contains(name) ? Urgency.RELEASE : Urgency.BULK).adopt();
+            (URGENT.contains(name) && readPace.admitsUrgent(startNanos) ? Urgency.RELEASE : Urgency.BULK).adopt();
             answer(route, Objects.requireNonNull(route.match(path)), request, reply);
         } catch (Refusal refusal) {
             reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
@@ -153,7 +158,19 @@ final class Router extends Handler.Abstract {
             route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket, limits)));
         } finally {
             connections.noteAnswered(connection);
+            long threadNanos = takeThreadNanos();
+            if (lane == RequestClass.READ) {
+                readPace.charge(threadNanos);
+            }
         }
+    }
+
+    /** This thread's processor time since its last request, so that reading a request and sending an answer count too. */
+    private static long takeThreadNanos() {
+        long before = COUNTED_NANOS.get();
+        long now = THREADS.getCurrentThreadCpuTime();
+        COUNTED_NANOS.set(now);
+        return now - before;
     }
 
     /** For requests that Jetty refuses before they reach a handler. */

@@ -1,5 +1,10 @@
 package hushcount.server.read;
 
+import java.util.concurrent.CompletableFuture;
+import hushcount.server.read.figure.RecentEstimators;
+import hushcount.server.read.chart.Charts;
+import hushcount.server.store.LruCache;
+import hushcount.server.read.release.Stop;
 import hushcount.env.Environment;
 import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
@@ -21,12 +26,18 @@ public final class Access {
     private final Releases releases;
     private final CounterReader counters;
     private final Catalogues catalogues;
+    private final RecentLookUps recentLookUps;
+    private final Charts charts;
+    private final LruCache<Ranking.Name, CompletableFuture<Ranking.Answer>> answers;
 
     public Access(Environment env, Releases releases, CounterReader counters, LocalFiles files) {
         this.env = env;
         this.releases = releases;
         this.counters = counters;
         catalogues = new Catalogues(releases, files);
+        charts = new Charts(env, env.maxHeapBytes() / 10);
+        recentLookUps = new RecentLookUps(env.maxHeapBytes() / 32);
+        answers = new LruCache<>(env.maxHeapBytes() / 32);
     }
 
     public Catalogue catalogue(Token token) {
@@ -35,14 +46,28 @@ public final class Access {
 
     /** Reads keys by name, up to a minute. */
     public LookUps lookUps(Token token, int minute, Room room) {
-        Catalogue seen = catalogue(token);
-        return new LookUps(env, new ScopedCounters(counters.forRequest(minute), seen), seen, room);
+        ScopedCounters scoped = scoped(token, minute);
+        return new LookUps(env, scoped, recentLookUps, scoped.seen(), room);
     }
 
     /** Reads listed keys, up to a minute. */
     public Listings listings(Token token, int minute, Room room) {
+        return listings(scoped(token, minute), room);
+    }
+
+    public Ranking ranking(Token token, Stop stop, Ranking.Question question, Room room) {
+        ScopedCounters scoped = scoped(token, stop.release().minute());
+        return new Ranking(env, listings(scoped, room), scoped.seen(), answers, stop, question);
+    }
+
+    private Listings listings(ScopedCounters scoped, Room room) {
+        return new Listings(env, scoped, scoped, scoped.seen(), room);
+    }
+
+    private ScopedCounters scoped(Token token, int minute) {
         Catalogue seen = catalogue(token);
-        return new Listings(env, new ScopedCounters(counters.forRequest(minute), seen), seen, room);
+        CounterReader all = counters.forRequest(minute);
+        return new ScopedCounters(all, charts.reader(all, seen), seen);
     }
 
     /** The embargo goes by the minute that is being published, which neither this node's clock nor the request can move ahead. */

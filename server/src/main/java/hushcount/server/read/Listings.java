@@ -1,5 +1,9 @@
 package hushcount.server.read;
 
+import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.figure.ListedRows;
+import hushcount.server.read.figure.ListedPages;
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.estimate.Waypoints;
@@ -74,17 +78,25 @@ public final class Listings {
     private static final int BYTES_PER_CANDIDATE = 72;
 
     private static final int BYTES_PER_READING = 460;
+    private static final int MOST_SMALL_ROWS = 100;
+    private static final int MOST_READ_APART = 4;
+
+    /** Two pages of rows, and a Parquet row group. */
+    public static final long PAGES_HEAP_BYTES = 12 << 20;
 
     private final Environment env;
     private final CounterReader counters;
+    private final ChartReader charts;
     private final Catalogue catalogue;
     private final Room room;
+    private boolean hasRoomForPages;
 
-    public Listings(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
+    public Listings(Environment env, CounterReader counters, ChartReader charts, Catalogue catalogue, Room room) {
         this.room = room;
         this.catalogue = catalogue;
         this.env = env;
         this.counters = counters;
+        this.charts = charts;
     }
 
     /**
@@ -106,7 +118,7 @@ public final class Listings {
         Stop stop = new Stop(release, period);
         boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
         Stream<Reading> readings =
-                isPublished ? StreamSupport.stream(new Pages(release, period, filter), false) : Stream.empty();
+                isPublished ? StreamSupport.stream(new Pages(stop, filter), false) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
@@ -131,16 +143,25 @@ public final class Listings {
         return table(stop, filter, Set.of(Extra.CHANGE), ranked(stop, selection, filter, n), new DetailsRoom(room));
     }
 
-    /** The keys that are largest or, with a period, rose most. The counters rank unconfirmed keys too, so it may ask again. */
+    /** The keys that are largest or, with a period, rose most. */
     private Stream<Reading> ranked(Stop stop, Selection selection, KeyFilter filter, int n) {
         requirePublished(stop, filter);
         if (stop.spans().size() > 1) {
             return rankEveryListed(stop, selection, filter, n);
         }
+        if (n > MOST_SMALL_ROWS) {
+            room.takeTurn();
+        }
+        Optional<Stream<Reading>> merged = n <= CounterReader.MOST_TOP_ROWS ? charts.largest(stop, filter, n) : Optional.empty();
+        return merged.orElseGet(() -> rankedByCounters(stop, selection, filter, n));
+    }
+
+    /** The counters rank unconfirmed keys too, so it may ask again. */
+    private Stream<Reading> rankedByCounters(Stop stop, Selection selection, KeyFilter filter, int n) {
         for (int asked = n; ; asked = Math.min(MORE_ROWS * asked, CounterReader.MOST_TOP_ROWS)) {
             int rows = asked;
             List<Reading> largest = readings(
-                    stop.release(), stop.period(), () -> largest(stop.spans().getFirst(), filter, rows));
+                    stop, () -> largest(stop, filter, rows));
             List<Reading> confirmed =
                     largest.stream().filter(Listings::isRanked).limit(n).toList();
             if (confirmed.size() == n || largest.size() < asked) {
@@ -219,12 +240,7 @@ public final class Listings {
             KeyListBody.requireRoom(sums.size());
         });
         if (searchChoosesGroups && !sums.isEmpty()) {
-            Selection whole = new Selection(selection.key(), selection.filters(), "");
-            everyListed(stop, whole, whole.in(release.keys(), catalogue))
-                    .forEachOrdered(reading -> groupsOf.apply(reading).stream()
-                            .map(sums::get)
-                            .filter(Objects::nonNull)
-                            .forEach(sum -> sum.add(reading)));
+            addWholeGroups(stop, selection, groupBy, groupsOf, sums);
         }
         return details.addTo(
                 new Table(
@@ -239,13 +255,35 @@ public final class Listings {
                 new DetailsRoom(room));
     }
 
+    /** Adds up all keys of the groups that a search has found. A few artists are read one by one, and many in one pass over the release. */
+    private void addWholeGroups(
+            Stop stop, Selection selection, List<String> groupBy, Function<Reading, List<List<String>>> groupsOf, Map<List<String>, Sum> sums) {
+        DayKeys day = stop.release().keys();
+        List<String> fields = day.specs().get(selection.in(day, catalogue).keyIndex()).fields();
+        String column = groupBy.stream().filter(name -> !fields.contains(name)).findFirst().orElseThrow();
+        int label = groupBy.indexOf(column);
+        List<String> values = sums.keySet().stream().map(group -> group.get(label)).distinct().limit(MOST_READ_APART + 1).toList();
+        boolean apart = values.size() <= MOST_READ_APART && stop.spans().size() == 1;
+        for (String value : apart ? values : values.subList(0, 1)) {
+            Map<String, String> filters = new LinkedHashMap<>(selection.filters());
+            filters.putAll(apart ? Map.of(column, value) : Map.of());
+            Selection unsearched = new Selection(Set.copyOf(fields), filters, "");
+            everyListed(stop, unsearched, unsearched.in(day, catalogue))
+                    .forEachOrdered(reading -> groupsOf.apply(reading).stream()
+                            .filter(group -> !apart || group.get(label).equals(value))
+                            .map(sums::get)
+                            .filter(Objects::nonNull)
+                            .forEach(sum -> sum.add(reading)));
+        }
+    }
+
     /** The keys that are listed and confirmed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
         requirePublished(stop, filter);
         if (stop.spans().size() == 1) {
-            return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false)
-                    .filter(Listings::isRanked);
+            return everyListedOfDay(stop, filter);
         }
+        makeRoomForPages();
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Bridge bridge = new Bridge(stop, stop.release().keys(), catalogue);
         List<byte[]> keys = listedOnAnyDay(stop, selection, filter, bridge);
@@ -255,6 +293,24 @@ public final class Listings {
             RowReadings readings = new RowReadings(lookUp, room, catalogue, List.of(stop), some);
             return readings.all().onClose(() -> room.reuse(readings.heapBytes()));
         });
+    }
+
+    private Stream<Reading> everyListedOfDay(Stop stop, KeyFilter filter) {
+        Optional<Stream<Reading>> merged = charts.every(stop, filter);
+        if (merged.isPresent()) {
+            room.takeTurn();
+            return merged.get();
+        }
+        makeRoomForPages();
+        return StreamSupport.stream(new Pages(stop, filter), false).filter(Listings::isRanked);
+    }
+
+    private void makeRoomForPages() {
+        if (!hasRoomForPages) {
+            room.reserve(PAGES_HEAP_BYTES);
+            hasRoomForPages = true;
+        }
+        room.takeTurn();
     }
 
     private static List<List<byte[]>> inRuns(List<byte[]> keys, Stop stop, Bridge bridge) {
@@ -297,8 +353,7 @@ public final class Listings {
 
     private Stream<Map<String, String>> listedAt(Release release, Selection selection) {
         DayKeys day = release.keys();
-        return StreamSupport.stream(new Pages(release, null, selection.in(day, catalogue)), false)
-                .filter(Listings::isRanked)
+        return everyListedOfDay(new Stop(release, null), selection.in(day, catalogue))
                 .map(reading -> day.decode(reading.key()));
     }
 
@@ -317,15 +372,9 @@ public final class Listings {
         return best.stream().sorted(LARGEST_RISE_FIRST);
     }
 
-    /** The keys that rose most in a span. Any n will do, as long as the answer stays within the limit. */
-    private List<Row> largest(Span span, KeyFilter filter, int n) {
-        Release end = span.end();
-        Integer since = span.since();
-        int most = Math.min(n, CounterReader.MOST_TOP_ROWS);
-        List<Row> rows = Waiting.awaitCounters(
-                since == null
-                        ? counters.top(end.topology(), end.day(), end.minute(), filter, most)
-                        : counters.risers(end.topology(), end.day(), since, end.minute(), filter, most));
+    /** The keys that rose most within one day. Any n will do, as long as the answer stays within the limit. */
+    private List<Row> largest(Stop stop, KeyFilter filter, int n) {
+        List<Row> rows = ListedPages.largest(counters, stop, filter, Math.min(n, CounterReader.MOST_TOP_ROWS));
         requireRanked(n, rows.size());
         // Their size is known only now. Until it is reserved, the turns limit how many reads hold so much.
         room.reserve(rows.stream()
@@ -354,106 +403,28 @@ public final class Listings {
         return Map.of("minute", Minutes.format(release.minute()));
     }
 
-    /**
-     * The rows are fetched within their tallies' look-up, so that a ranking, too, ends at a deadline.
-     *
-     * @param period within the release's day
-     */
-    private List<Reading> readings(Release release, @Nullable Period period, Supplier<List<Row>> fetch) {
-        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-        List<Row> rows = fetch.get();
-        List<byte[]> keys = rows.stream().map(Row::key).toList();
-        List<Reading> readings = new ArrayList<>();
-        int from = 0;
-        do {
-            int to = DayFigures.endOfRun(release, keys, from);
-            readings.addAll(readings(lookUp, release, period, rows.subList(from, to)));
-            from = to;
-        } while (from < rows.size());
-        return readings;
+    private List<Reading> readings(Stop stop, Supplier<List<Row>> fetch) {
+        return ListedRows.fetchReadings(new SteadyLookUp(env, counters), stop, fetch);
     }
 
-    private static List<Reading> readings(
-            SteadyLookUp lookUp, Release release, @Nullable Period period, List<Row> rows) {
-        Span span = period == null ? new Span(null, release) : period.spans().getFirst();
-        List<byte[]> keys = rows.stream().map(Row::key).toList();
-        DayFigures figures = new DayFigures(lookUp, release, keys, span.minutes());
-        // This takes a megabyte or two beside the rows, and a refusal would end a download's stream.
-        DelayMarks delayMarks =
-                new DelayMarks(lookUp, Room.UNLIMITED, List.of(new Stop(release, period)), release, keys);
-        ChanceListings chanceListings = new ChanceListings(release, keys);
-        for (int i = 0; i < rows.size() && chanceListings.arePossible(); i++) {
-            chanceListings.offer(
-                    i,
-                    release.minute(),
-                    rows.get(i).count(),
-                    rows.get(i).waypoints().latest());
-        }
-        chanceListings.resolve(lookUp);
-        lookUp.finish();
-        Integer since = span.since();
-        return IntStream.range(0, rows.size())
-                .mapToObj(i -> {
-                    Row row = rows.get(i);
-                    Waypoints waypoints = row.waypoints();
-                    Figure total = figures.total(i, release.minute(), waypoints, row.count());
-                    Figure change = since == null
-                            ? total
-                            : row.hiddenEarlier()
-                                    ? null
-                                    : figures.change(i, since, release.minute(), row.earlier(), waypoints, row.count());
-                    return new Reading(
-                            row.key(),
-                            release.minute(),
-                            true,
-                            chanceListings.isUnconfirmed(i, release.minute(), row.count()),
-                            total,
-                            period == null ? null : change,
-                            row.rise(),
-                            period != null,
-                            delayMarks.isDelayed(0, i),
-                            period == null ? null : period.coverage());
-                })
-                .toList();
-    }
-
-    /** Fetches each page while the one before it is written. */
+    /** The readings of one page after another. The first is fetched at once. */
     private final class Pages extends Spliterators.AbstractSpliterator<Reading> {
-        private final Release release;
-        private final @Nullable Period period;
-        private final KeyFilter filter;
-        private CompletableFuture<Page> ahead;
+        private final Stop stop;
+        private final ListedPages pages;
         private Iterator<Reading> readings;
-        private boolean last;
 
-        /** The period must lie within the release's day. */
-        Pages(Release release, @Nullable Period period, KeyFilter filter) {
+        /** The stop must lie within one day. */
+        Pages(Stop stop, KeyFilter filter) {
             super(Long.MAX_VALUE, Spliterator.ORDERED);
-            this.release = release;
-            this.period = period;
-            this.filter = filter;
-            ahead = fetch(new byte[0]);
-            readings = readings(release, period, this::turn).iterator();
-        }
-
-        private CompletableFuture<Page> fetch(byte[] after) {
-            Integer since = period == null ? null : period.spans().getFirst().since();
-            return counters.listed(release.topology(), release.day(), since, release.minute(), filter, after);
-        }
-
-        private List<Row> turn() {
-            Page page = Waiting.awaitCounters(ahead);
-            last = page.last();
-            if (!last) {
-                ahead = fetch(page.next());
-            }
-            return page.rows();
+            this.stop = stop;
+            pages = new ListedPages(counters, stop, filter);
+            readings = readings(stop, pages::next).iterator();
         }
 
         @Override
         public boolean tryAdvance(Consumer<? super Reading> action) {
-            if (!readings.hasNext() && !last) {
-                readings = readings(release, period, this::turn).iterator();
+            if (!readings.hasNext() && pages.hasNext()) {
+                readings = readings(stop, pages::next).iterator();
             }
             boolean more = readings.hasNext();
             if (more) {

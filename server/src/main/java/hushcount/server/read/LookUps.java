@@ -1,5 +1,7 @@
 package hushcount.server.read;
 
+import java.util.Optional;
+import hushcount.server.read.figure.RecentEstimators;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
@@ -38,11 +40,17 @@ import org.jspecify.annotations.Nullable;
 public final class LookUps {
     private final Environment env;
     private final CounterReader counters;
+    private final RecentLookUps recent;
     private final Catalogue catalogue;
     private final Details details;
     private final Room room;
 
     public LookUps(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
+        this(env, counters, new RecentLookUps(0), catalogue, room);
+    }
+
+    LookUps(Environment env, CounterReader counters, RecentLookUps recent, Catalogue catalogue, Room room) {
+        this.recent = recent;
         this.room = room;
         this.catalogue = catalogue;
         details = new Details(catalogue);
@@ -53,7 +61,20 @@ public final class LookUps {
     /** With a period, the row has the change over it too. A key that names the catalogue's columns gives its items' sum. */
     public Table one(Release release, @Nullable Period period, Map<String, String> key) {
         List<Stop> stop = List.of(new Stop(release, period));
-        return asksForSum(stop, key) ? many(release, period, KeyListBody.ofSum(key)) : rowsOfKey(stop, key);
+        RecentLookUps.Name name = new RecentLookUps.Name(stop.getFirst(), key, catalogue);
+        Optional<RecentLookUps.Found> known = recent.rows().get(name);
+        if (known.isPresent()) {
+            // The limits and the deadline hold all the same, so that they do not show what other analysts have asked.
+            lookUp(1).finish();
+            return withDetails(known.get().layout().table(Map.of(), Stream.of(known.get().reading())));
+        }
+        if (asksForSum(stop, key)) {
+            return many(release, period, KeyListBody.ofSum(key));
+        }
+        RowReadings readings = readKey(stop, key);
+        var found = new RecentLookUps.Found(readings.layout(), readings.all().findFirst().orElseThrow());
+        recent.keep(name, found);
+        return withDetails(found.layout().table(Map.of(), Stream.of(found.reading())));
     }
 
     /** A row for each key or, if the body names groups, for each group in the order of its first key. */
@@ -78,9 +99,11 @@ public final class LookUps {
     }
 
     public Table series(Timeline timeline, Map<String, String> key) {
-        return asksForSum(timeline.stops(), key)
-                ? series(timeline, KeyListBody.ofSum(key))
-                : rowsOfKey(timeline.stops(), key);
+        if (asksForSum(timeline.stops(), key)) {
+            return series(timeline, KeyListBody.ofSum(key));
+        }
+        RowReadings readings = readKey(timeline.stops(), key);
+        return withDetails(readings.layout().table(Map.of(), readings.all()));
     }
 
     /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
@@ -166,7 +189,7 @@ public final class LookUps {
 
     /** Any wait lies within the look-up, so that its deadline rounds the wait and the work together. */
     private SteadyLookUp lookUp(int keys) {
-        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
+        SteadyLookUp lookUp = new SteadyLookUp(env, counters, recent.estimators());
         room.admitLookUp(keys);
         return lookUp;
     }
@@ -181,13 +204,11 @@ public final class LookUps {
         return completed.byItems() || completion.naming().asksForSum(completed.key(), catalogue);
     }
 
-    private Table rowsOfKey(List<Stop> stops, Map<String, String> given) {
+    private RowReadings readKey(List<Stop> stops, Map<String, String> given) {
         KeyCompletion completion = completionAt(stops);
         Map<String, String> key =
                 completion.withTime(completion.withIds(given, List.of()).key()).orElseThrow(completion::notWatched);
-        RowReadings readings =
-                read(stops, List.of(stops.getFirst().release().keys().encode(key)));
-        return withDetails(readings.layout().table(Map.of(), readings.all()));
+        return read(stops, List.of(stops.getFirst().release().keys().encode(key)));
     }
 
     private static @Nullable Object[] sums(RowReadings readings, FigureColumns figures, int stop, Group group) {

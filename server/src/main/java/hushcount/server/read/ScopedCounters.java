@@ -1,5 +1,10 @@
 package hushcount.server.read;
 
+import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.figure.Reading;
+import hushcount.server.read.release.Stop;
+import java.util.Optional;
+import java.util.stream.Stream;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.admin.Refusal;
@@ -20,12 +25,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps every count that a reader gets within her scope, whatever was asked. Listings carry the scope to the counters, so that a
+ * Keeps every count that a reader gets within her scope, whatever was asked. Listings carry the scope to the counters or the charts, so that a
  * top is as long as if nothing else existed. A key outside the scope is refused in the same words whether or not it exists.
  *
  * @param seen the catalogue within that scope
  */
-record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReader {
+record ScopedCounters(CounterReader all, ChartReader charts, Catalogue seen) implements CounterReader, ChartReader {
     @Override
     public CompletableFuture<List<KeyCounts>> lookUp(
             Topology topology, Published day, List<byte[]> keys, int[] minutes) {
@@ -69,6 +74,16 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
     public CompletableFuture<List<Row>> risers(
             Topology topology, Published day, int since, int minute, KeyFilter filter, int n) {
         return all.risers(topology, day, since, minute, narrowed(filter, day), n);
+    }
+
+    @Override
+    public Optional<Stream<Reading>> largest(Stop stop, KeyFilter filter, int n) {
+        return charts.largest(stop, narrowed(filter, stop.release().day()), n);
+    }
+
+    @Override
+    public Optional<Stream<Reading>> every(Stop stop, KeyFilter filter) {
+        return charts.every(stop, narrowed(filter, stop.release().day()));
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {

@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.read.chart.ChartReader;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
@@ -62,7 +63,7 @@ class LargeReadTest extends WithStagedNode {
     void aRankingReservesItsRows() {
         IntStream.range(0, 300).forEach(key -> node.counters.play(1000, 0, "x".repeat(1000) + key, "US"));
 
-        Table top = new Listings(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room)
+        Table top = new Listings(Environment.SYSTEM, node.counters, ChartReader.NONE, Catalogue.EMPTY, room)
                 .top(
                         new Releases(Environment.SYSTEM, node.controller, node.controller).latest(),
                         new Selection(null, Map.of(), ""),

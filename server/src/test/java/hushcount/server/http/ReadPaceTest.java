@@ -12,11 +12,24 @@ class ReadPaceTest {
     void aBurstPassesAndAFloodIsSpacedHoweverLongTheQuietWas() {
         ReadPace pace = new ReadPace(2, 0);
         for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
-            List<Duration> waits =
-                    Stream.generate(() -> pace.reserve(now)).limit(301).toList();
+            List<Duration> waits = Stream.generate(() -> read(pace, now, Duration.ofSeconds(1))).limit(301).toList();
             assertThat(waits.subList(0, 201)).containsOnly(Duration.ZERO);
             assertThat(waits.get(201)).isEqualTo(Duration.ofMillis(2));
             assertThat(waits.getLast()).isEqualTo(Duration.ofMillis(200));
         }
+    }
+
+    @Test
+    void cheapReadsGetHalfOfTheProcessorsButOnlyAFewOutrankIngest() {
+        ReadPace pace = new ReadPace(2, 0);
+        List<Duration> waits = Stream.generate(() -> read(pace, 0, Duration.ofNanos(170_000))).limit(7001).toList();
+        assertThat(waits.getLast()).isEqualTo(Duration.ofSeconds(1));
+        assertThat(waits.stream().filter(_ -> pace.admitsUrgent(0))).hasSize(200);
+    }
+
+    private static Duration read(ReadPace pace, long now, Duration threadTime) {
+        Duration wait = pace.reserve(now);
+        pace.charge(threadTime.toNanos());
+        return wait;
     }
 }

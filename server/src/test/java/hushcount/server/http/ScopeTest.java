@@ -108,7 +108,9 @@ class ScopeTest extends WithStagedNode {
         node.counters.play(200, 3, "High Tide");
     }
 
+    /** On a new node, since a node keeps what it has read of a release. */
     private void addRivals() throws Exception {
+        startWithOwnTracks();
         node.post("operator", "/v1/catalogue", "text/csv", OWN + RIVALS);
         play(9000, "rival", "secret", "stray");
         node.counters.play(9000, 2, "Bo");

@@ -48,6 +48,15 @@ public record Row(byte[] key, long count, long earlier, boolean hiddenEarlier, b
         return new Waypoints(values);
     }
 
+    /** The key comes first, as {@link ByteReader#readBytes} reads it. */
+    public void writeTo(ByteWriter out) {
+        out.writeBytes(key).writeSignedVarint(count).writeSignedVarint(earlier).writeBoolean(hiddenEarlier).writeBytes(packedWaypoints);
+    }
+
+    public static Row readFrom(ByteReader in) {
+        return new Row(in.readBytes(), in.readSignedVarint(), in.readSignedVarint(), in.readBoolean(), in.readBytes());
+    }
+
     public long rise() {
         return count - earlier;
     }

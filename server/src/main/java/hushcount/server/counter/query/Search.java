@@ -54,6 +54,15 @@ public final class Search {
         return words.isEmpty();
     }
 
+    /** Each of them occurs in the {@link #searchable} form of some text of every row that fits. */
+    public List<String> requiredWords() {
+        return punctuationOnly ? List.of() : words;
+    }
+
+    public static String searchable(String text) {
+        return withoutApostrophes(folded(text));
+    }
+
     boolean isFoundIn(List<String> texts) {
         if (isEmpty()) {
             return true;

@@ -87,7 +87,8 @@ final class ClusterRead {
             advance(all);
             boolean early = env.nanoTime() - startNanos < RETRY_PAUSE.toNanos();
             long pause = Math.min(early ? hedgeNanos : Long.MAX_VALUE, RETRY_PAUSE.toNanos());
-            env.schedule(Duration.ofNanos(pause), this::tick);
+            Environment.Alarm next = env.schedule(Duration.ofNanos(pause), this::tick);
+            var _ = result.whenComplete((_, _) -> next.cancel());
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.counter.file.KeyHasher;
@@ -42,6 +43,12 @@ public final class ClusterReader implements CounterReader {
     /** With more in hand than this the nodes may be overloaded, and eager hedges would triple the load. */
     private static final int MOST_EAGER_READS = 8;
 
+    /** A node whose look-ups keep coming closer together than this is busy, and a slow answer then says little about a copy. */
+    private static final long CALM_GAP_NANOS = 5_000_000;
+
+    private static final long CALM_BURST_NANOS = 500_000_000;
+    private static final Duration BUSY_HEDGE = Duration.ofMillis(100);
+
     private static final int MOST_EAGER_VALUES = 64;
     private static final Duration SMALL_HEDGE = Duration.ofMillis(20);
     private static final Duration LONG_HEDGE = Duration.ofMillis(250);
@@ -53,6 +60,7 @@ public final class ClusterReader implements CounterReader {
     private final Preference preference;
     private final RecentTallies tallies;
     private final AtomicInteger lookUpsInHand;
+    private final AtomicLong calmAgainNanos;
     private final long rank;
 
     public ClusterReader(Environment env, Genesis genesis, Peers peers) {
@@ -63,6 +71,7 @@ public final class ClusterReader implements CounterReader {
         this.preference = new Preference(env, peers.self());
         tallies = new RecentTallies();
         lookUpsInHand = new AtomicInteger();
+        calmAgainNanos = new AtomicLong(env.nanoTime());
         rank = Long.MAX_VALUE;
     }
 
@@ -73,6 +82,7 @@ public final class ClusterReader implements CounterReader {
         preference = shared.preference;
         tallies = shared.tallies;
         lookUpsInHand = shared.lookUpsInHand;
+        calmAgainNanos = shared.calmAgainNanos;
         this.rank = rank;
     }
 
@@ -133,10 +143,17 @@ public final class ClusterReader implements CounterReader {
         int values = keys.size() * minutes.length;
         boolean bulk = keys.size() > MOST_SMALL_KEYS || values > MOST_SMALL_VALUES;
         boolean eager = lookUpsInHand.incrementAndGet() <= MOST_EAGER_READS && values <= MOST_EAGER_VALUES;
-        Duration hedge = bulk ? LONG_HEDGE : eager ? EAGER_HEDGE : SMALL_HEDGE;
+        Duration hedge = bulk ? LONG_HEDGE : noteLookUp() ? BUSY_HEDGE : eager ? EAGER_HEDGE : SMALL_HEDGE;
         return gather(topology, new ReadRequest(false, bulk, proof.minute(), rank, parts), hedge)
                 .whenComplete((_, _) -> lookUpsInHand.decrementAndGet())
                 .thenApplyAsync(found -> inOrder(found, shards, minutes), bulk ? env::spawn : Runnable::run);
+    }
+
+    /** Counts a look-up, and tells whether the node is busy. */
+    private boolean noteLookUp() {
+        long now = env.nanoTime();
+        long lastCalm = now + CALM_BURST_NANOS;
+        return calmAgainNanos.updateAndGet(before -> now + Math.clamp(before - now + CALM_GAP_NANOS, CALM_GAP_NANOS, CALM_BURST_NANOS)) == lastCalm;
     }
 
     private static List<KeyCounts> inOrder(Map<Integer, byte[]> found, int[] shards, int[] minutes) {

@@ -31,7 +31,7 @@ record Scan(
     record Answer(List<Row> rows, boolean more) {
         byte[] encode() {
             ByteWriter out = new ByteWriter().writeBoolean(more);
-            rows.forEach(row -> writeRow(out, row));
+            rows.forEach(row -> row.writeTo(out));
             return out.toByteArray();
         }
 
@@ -39,7 +39,7 @@ record Scan(
             ByteReader in = new ByteReader(bytes);
             Answer answer = new Answer(new ArrayList<>(), in.readBoolean());
             while (in.hasRemaining()) {
-                answer.rows.add(readRow(in));
+                answer.rows.add(Row.readFrom(in));
             }
             return answer;
         }
@@ -67,7 +67,7 @@ record Scan(
         filter.writeTo(out);
         out.writeBoolean(largestFirst).writeVarint(limit);
         if (after != null) {
-            writeRow(out, after);
+            after.writeTo(out);
         }
         return out.toByteArray();
     }
@@ -78,18 +78,6 @@ record Scan(
         KeyFilter filter = KeyFilter.readFrom(in);
         boolean largestFirst = in.readBoolean();
         int limit = in.readVarint();
-        return new Scan(minute, since, filter, largestFirst, in.hasRemaining() ? readRow(in) : null, limit);
-    }
-
-    private static void writeRow(ByteWriter out, Row row) {
-        out.writeBytes(row.key())
-                .writeSignedVarint(row.count())
-                .writeSignedVarint(row.earlier())
-                .writeBoolean(row.hiddenEarlier())
-                .writeBytes(row.packedWaypoints());
-    }
-
-    private static Row readRow(ByteReader in) {
-        return new Row(in.readBytes(), in.readSignedVarint(), in.readSignedVarint(), in.readBoolean(), in.readBytes());
+        return new Scan(minute, since, filter, largestFirst, in.hasRemaining() ? Row.readFrom(in) : null, limit);
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.server.store.LruCache;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
@@ -11,11 +12,9 @@ final class ShardReleases {
 
     private static final long ENTRY_BYTES = 1024;
 
-    private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final LruCache<Name, Slot> recent;
     private final SpanTotals totals = new SpanTotals();
     private final RecentWaypoints waypoints;
-    private final long mostBytes;
-    private long bytes;
 
     /** The plan's fingerprint stands for the day. */
     private record Name(int shard, long fingerprint, int keyIndex, int minute, int since) {}
@@ -23,39 +22,24 @@ final class ShardReleases {
     private static final class Slot {
         @Nullable
         ShardRelease release;
-
-        long bytes;
     }
 
     ShardReleases(long mostBytes, KeyHasher hasher) {
         waypoints = new RecentWaypoints(hasher);
-        this.mostBytes = mostBytes;
+        recent = new LruCache<>(mostBytes);
     }
 
     ShardRelease get(int shard, History history, Scan scan) {
         Name name =
                 new Name(shard, history.plan().fingerprint(), scan.filter().keyIndex(), scan.minute(), scan.since());
-        Slot slot;
-        synchronized (this) {
-            slot = recent.computeIfAbsent(name, _ -> new Slot());
-        }
+        Slot slot = recent.getOrPut(name, Slot::new, ENTRY_BYTES);
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {
                 slot.release = new ShardRelease(shard, history, scan, totals, waypoints);
-                admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
+                recent.put(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
             return slot.release;
-        }
-    }
-
-    private synchronized void admit(Name name, Slot slot, long slotBytes) {
-        if (slot.equals(recent.get(name))) {
-            slot.bytes = slotBytes;
-            bytes += slotBytes;
-        }
-        while (bytes > mostBytes) {
-            bytes -= recent.pollFirstEntry().getValue().bytes;
         }
     }
 }

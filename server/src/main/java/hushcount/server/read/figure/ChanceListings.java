@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChanceListings {
     private static final int KEYS_AT_ONCE = 500;
+    private static final long BYTES_PER_DOUBT = 96;
 
     /** A key was listed, and not yet confirmed by a test, from one minute until before another. */
     private record Doubt(int from, int until) {}
@@ -44,6 +45,10 @@ public final class ChanceListings {
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         possible = KnownKeys.marksUnconfirmed(release.parameters())
                 && release.day().day().plan().knownKeys() != null;
+    }
+
+    long heapBytes() {
+        return doubted.size() * BYTES_PER_DOUBT;
     }
 
     /** Whether the day can have unconfirmed keys at all. */

@@ -1,5 +1,9 @@
 package hushcount.server.read.figure;
 
+import hushcount.privacy.estimate.Estimate;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import hushcount.server.read.figure.GroupEstimators.Group;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
@@ -30,23 +34,18 @@ import org.jspecify.annotations.Nullable;
  * figures can be had once the look-up has finished. Keys are given by their positions.
  */
 public final class DayFigures {
-    /** Late in a day, a group's tallies and its estimator take about 30 KB. */
     private static final int MOST_GROUPS = 500;
-
-    private record Group(int keyIndex, List<String> values, boolean preferred) {}
 
     private record Noise(int keyIndex, int since, int minute) {}
 
     private final Release release;
     private final List<byte[]> keys;
     private final int midnight;
-    private final List<byte[]> tallyKeys = new ArrayList<>();
-    private final Map<Group, Estimator> byGroup = new HashMap<>();
     private final Map<Noise, Double> stddevs = new HashMap<>();
     /** By key, and null for one that stands alone; empty on a day without estimates. */
-    private final List<@Nullable Estimator> estimators;
+    private final List<@Nullable Group> groups;
 
-    private final Fetch tallies;
+    private final GroupEstimators estimators;
 
     /** @param minutes those at which totals and changes start and end */
     public DayFigures(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
@@ -57,19 +56,16 @@ public final class DayFigures {
         DayKeys day = release.keys();
         keys.forEach(key -> day.requireCounted(key, minutes));
         PreferredKeys.Filter preferences = release.calibration().preferences();
-        estimators = keys.stream()
+        Map<Group, Group> distinct = new LinkedHashMap<>();
+        groups = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
-                .<@Nullable Estimator>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0))
+                .<@Nullable Group>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0))
                         ? null
-                        : estimatorOf(new Group(
-                                KeyCodec.keyIndex(key, 0),
-                                Tallies.groupOf(parameters, key),
-                                preferences.contains(key, 0, key.length))))
+                        : distinct.computeIfAbsent(
+                                new Group(KeyCodec.keyIndex(key, 0), Tallies.groupOf(parameters, key), preferences.contains(key, 0, key.length)),
+                                first -> first))
                 .toList();
-        IntStream tallyMinutes = Arrays.stream(minutes)
-                .flatMap(minute -> Estimators.tallyMinutes(release.calibration(), minute - midnight))
-                .map(minute -> midnight + minute);
-        tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
+        estimators = lookUp.estimators(release, List.copyOf(distinct.keySet()), minutes);
     }
 
     /** The position after the longest run of keys, from a position on, whose groups' estimators can be held at once. */
@@ -82,46 +78,20 @@ public final class DayFigures {
         return to;
     }
 
-    private Estimator estimatorOf(Group group) {
-        Estimator estimator = byGroup.get(group);
-        if (estimator == null) {
-            Estimator.Published published =
-                    want(Tallies.keys(release.parameters(), group.keyIndex, group.values, group.preferred));
-            estimator = group.values.isEmpty()
-                    ? Estimators.ofEveryone(
-                            release.calibration(),
-                            release.firstWithValues() - midnight,
-                            group.keyIndex,
-                            published,
-                            want(HeavyListening.keys(release.parameters())))
-                    : estimatorOf(new Group(group.keyIndex, List.of(), group.preferred))
-                            .ofGroup(published);
-            byGroup.put(group, estimator);
-        }
-        return estimator;
-    }
-
-    private Estimator.Published want(List<byte[]> reserved) {
-        int first = tallyKeys.size();
-        tallyKeys.addAll(reserved);
-        return (position, minute) -> tally(first + position, minute);
-    }
-
-    /** Nothing was counted before the cluster's first minute. */
-    private long tally(int position, int minuteOfDay) {
-        return Objects.requireNonNullElse(tallies.count(position, midnight + minuteOfDay), 0L);
+    long heapBytes() {
+        return estimators.heapBytes() + (long) Integer.BYTES * groups.size();
     }
 
     /** The minutes whose counts {@link #total} takes beside this one's. */
     IntStream waypointMinutes(int minute) {
-        return estimators.isEmpty()
+        return groups.isEmpty()
                 ? IntStream.empty()
                 : IntStream.of(waypointMinutesOfDay(minute)).map(ofDay -> midnight + ofDay);
     }
 
     /** @param published by minute */
     Waypoints waypoints(int minute, IntFunction<@Nullable Long> published) {
-        return estimators.isEmpty()
+        return groups.isEmpty()
                 ? Waypoints.NONE
                 : Waypoints.of(waypointMinutesOfDay(minute), ofDay -> published.apply(midnight + ofDay));
     }
@@ -131,24 +101,20 @@ public final class DayFigures {
     }
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
-        int ofDay = minute - midnight;
-        Estimator estimator = estimatorOf(key);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-                estimator == null ? null : estimator.total(ofDay, waypoints, count));
+                estimate(key, estimator -> estimator.total(minute - midnight, waypoints, count)));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
-        Estimator estimator = estimatorOf(key);
         return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
-                estimator == null
-                        ? null
-                        : estimator.change(since - midnight, minute - midnight, before, waypoints, count));
+                estimate(key, estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count)));
     }
 
-    private @Nullable Estimator estimatorOf(int key) {
-        return estimators.isEmpty() ? null : estimators.get(key);
+    private @Nullable Estimate estimate(int key, Function<Estimator, Estimate> question) {
+        Group group = groups.isEmpty() ? null : groups.get(key);
+        return group == null ? null : estimators.estimate(group, question);
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */

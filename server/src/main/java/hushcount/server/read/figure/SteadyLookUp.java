@@ -1,5 +1,8 @@
 package hushcount.server.read.figure;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.release.Release;
@@ -21,9 +24,16 @@ public final class SteadyLookUp {
     private final CounterReader counters;
     private final long startNanos;
     private final List<Fetch> asked = new ArrayList<>();
+    private final RecentEstimators recent;
+    private final Map<RecentEstimators.Name, GroupEstimators> awaitingTallies = new LinkedHashMap<>();
     private long stepNanos = BASE_NANOS;
 
     public SteadyLookUp(Environment env, CounterReader counters) {
+        this(env, counters, new RecentEstimators(0));
+    }
+
+    public SteadyLookUp(Environment env, CounterReader counters, RecentEstimators recent) {
+        this.recent = recent;
         this.env = env;
         startNanos = env.nanoTime();
         this.counters = counters;
@@ -38,11 +48,22 @@ public final class SteadyLookUp {
         return fetch;
     }
 
+    GroupEstimators estimators(Release release, List<GroupEstimators.Group> groups, int[] minutes) {
+        Optional<RecentEstimators.Name> name = RecentEstimators.nameOf(groups, minutes);
+        return name.flatMap(recent::get).orElseGet(() -> {
+            GroupEstimators estimators = new GroupEstimators(this, release, groups, minutes);
+            name.ifPresent(own -> awaitingTallies.put(own, estimators));
+            return estimators;
+        });
+    }
+
     /** Waits for what was asked so far, when more is to be asked. A failure, too, waits for the deadline. */
     public void await() {
         try {
             asked.forEach(Fetch::await);
             asked.clear();
+            awaitingTallies.forEach(recent::put);
+            awaitingTallies.clear();
         } catch (RuntimeException e) {
             awaitDeadline();
             throw e;

@@ -1,5 +1,6 @@
 package hushcount.server.read.release;
 
+import hushcount.server.view.Schedule;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.ControllerClient;
@@ -26,11 +27,16 @@ public final class Releases {
     private static final String UNSURE =
             "This node cannot tell what is published just now. Try again, or ask another node.";
 
+    private record KeyFields(long scheduleVersion, Set<String> fields) {}
+
     private final Environment env;
     private final ClusterView views;
     private final ControllerClient controller;
     private final AtomicReference<CompletableFuture<Boolean>> nextChange =
             new AtomicReference<>(new CompletableFuture<>());
+
+    /** Every read needs them, and there may be years of days. */
+    private volatile KeyFields keyFields = new KeyFields(-1, Set.of());
 
     public Releases(Environment env, ClusterView views, ControllerClient controller) {
         this.env = env;
@@ -49,10 +55,18 @@ public final class Releases {
 
     /** The fields of every retained day's keys. */
     public Set<String> keyFields() {
-        return view().schedule().days().stream()
-                .flatMap(day -> day.plan().calibration().parameters().keys().stream())
-                .flatMap(key -> key.fields().stream())
-                .collect(Collectors.toSet());
+        Schedule schedule = view().schedule();
+        KeyFields known = keyFields;
+        if (known.scheduleVersion != schedule.version()) {
+            known = new KeyFields(
+                    schedule.version(),
+                    schedule.days().stream()
+                            .flatMap(day -> day.plan().calibration().parameters().keys().stream())
+                            .flatMap(key -> key.fields().stream())
+                            .collect(Collectors.toUnmodifiableSet()));
+            keyFields = known;
+        }
+        return known.fields;
     }
 
     public View freshView() {

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param period the time up to it, if their change is wanted too
  */
 public record Stop(Release release, @Nullable Period period) {
+    /** Equal for stops at which every key reads the same. Unlike a stop, it does not hold on to a view. */
+    public record Id(List<SpanId> spans, @Nullable Coverage coverage) {}
+
+    public record SpanId(int firstOfDay, @Nullable Integer since, int minute) {}
+
     public Stop(Period period) {
         this(period.end(), period);
     }
@@ -19,6 +24,14 @@ public record Stop(Release release, @Nullable Period period) {
                 .flatMap(stop -> stop.spans().stream())
                 .map(Span::end)
                 .toList();
+    }
+
+    public Id id() {
+        return new Id(
+                spans().stream()
+                        .map(span -> new SpanId(span.end().firstOfDay(), span.since(), span.end().minute()))
+                        .toList(),
+                coverage());
     }
 
     public List<Span> spans() {

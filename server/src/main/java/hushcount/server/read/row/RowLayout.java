@@ -1,5 +1,6 @@
 package hushcount.server.read.row;
 
+import java.util.stream.Collectors;
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
@@ -38,11 +39,10 @@ public final class RowLayout {
             new Column("saturated", Column.Type.FLAG));
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
     private static final Column UNCONFIRMED = new Column("unconfirmed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(
+    private static final Set<String> OWN_NAMES = Stream.of(
                     FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED, UNCONFIRMED))
             .flatMap(List::stream)
-            .map(Column::name)
-            .toList();
+            .map(Column::name).collect(Collectors.toUnmodifiableSet());
 
     private final List<Column> columns = new ArrayList<>();
     private final int[][] fieldColumns;
@@ -87,7 +87,7 @@ public final class RowLayout {
     /** A key field called {@code count}, say, must not pass for the count, nor {@code key_count} for that field. */
     public static Column fieldColumn(String field) {
         return new Column(
-                OWN_NAMES.contains(field.replaceFirst("^(key_)+", "")) ? "key_" + field : field, Column.Type.TEXT);
+                OWN_NAMES.contains(field.startsWith("key_") ? field.replaceFirst("^(key_)+", "") : field) ? "key_" + field : field, Column.Type.TEXT);
     }
 
     public Counted counted() {
