@@ -100,14 +100,14 @@ public final class LookUps {
 
     public Table series(Timeline timeline, Map<String, String> key) {
         if (asksForSum(timeline.stops(), key)) {
-            return series(timeline, KeyListBody.ofSum(key));
+            return series(timeline, KeyListBody.ofSum(key), false);
         }
         RowReadings readings = readKey(timeline.stops(), key);
         return withDetails(readings.layout().table(Map.of(), readings.all()));
     }
 
     /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
-    public Table series(Timeline timeline, KeyListBody body) {
+    public Table series(Timeline timeline, KeyListBody body, boolean errorParts) {
         timeline.requireRoomFor(body.size());
         List<String> groupBy = body.groupBy();
         if (groupBy == null) {
@@ -125,6 +125,7 @@ public final class LookUps {
         FigureColumns figures = layouts.stream()
                 .map(RowLayout::figures)
                 .reduce(FigureColumns::with)
+                .map(columns -> errorParts ? columns.withErrorParts() : columns)
                 .orElseThrow();
         return withDetails(new Table(
                 Map.of(),
