@@ -516,3 +516,11 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `ModelLedger` | A listener becomes heavy by plays, as in the product. |
 | `PeerCapacityTest` | A follower's backlog now slows the intake, where it stopped it. |
 | `PlacementReconcilerTest` | The cold copy's case asks `canRelieve`. |
+
+## Changes that came with merged releases
+
+| Test | Change |
+|---|---|
+| `ReadTest.rankingsAndDownloadsWaitForADeadlineToo` | Each request asks for another minute. A repeated ranking no longer reaches the counters, and has no deadline. |
+| `ScopeTest.addRivals` | It starts a new node first. It changes published counts, which the old node would have kept, so the comparison would have passed emptily. |
+| `ReadPaceTest` | The same waits now follow from reads that are each charged the most. A second case has cheap reads. |
