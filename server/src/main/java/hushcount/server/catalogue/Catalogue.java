@@ -41,8 +41,8 @@ public final class Catalogue {
     /** By a column of ids, the column of the names that it tells apart. */
     public static final Map<String, String> NAME_COLUMNS = Map.of("artist_id", "artist", "album_id", "album");
 
-    public static final Catalogue EMPTY =
-            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0, null), 0, 0, new RecentRows(1));
+    public static final Catalogue EMPTY = new Catalogue(
+            "", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0, null), 0, 0, new RecentRows(1));
 
     static final int VERSION = 3;
     static final int VERSION_WITHOUT_HISTORY = 2;
@@ -166,7 +166,8 @@ public final class Catalogue {
         }
         History past = history;
         return past.numberOf(id).stream()
-                .mapToObj(number -> new Catalogue(whole, number, past.edition(number), Scope.ALL, new RecentRows(1)).within(scope))
+                .mapToObj(number ->
+                        new Catalogue(whole, number, past.edition(number), Scope.ALL, new RecentRows(1)).within(scope))
                 .findFirst();
     }
 
@@ -234,7 +235,8 @@ public final class Catalogue {
                 file::at,
                 summary,
                 Math.toIntExact(end - json.length - summary.indexBytes()),
-                version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size(), new RecentRows(rememberedItems));
+                version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size(),
+                new RecentRows(rememberedItems));
     }
 
     /** By which another node finds the same catalogue. */
@@ -277,7 +279,12 @@ public final class Catalogue {
                     ? all
                     : all.stream().filter(this::shows).toList();
         }
-        return recent.of(item, () -> rowOffsetsOf(item).mapToObj(this::rowAt).filter(row -> row.item.equals(item)).toList());
+        return recent.of(
+                item,
+                () -> rowOffsetsOf(item)
+                        .mapToObj(this::rowAt)
+                        .filter(row -> row.item.equals(item))
+                        .toList());
     }
 
     /** The items that have a row with all of these details, of which there must be one, in the order of those rows. */

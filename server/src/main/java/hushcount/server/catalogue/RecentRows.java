@@ -32,6 +32,11 @@ final class RecentRows {
 
     private static boolean isSmall(String item, List<Catalogue.Row> rows) {
         return rows.size() <= MOST_ROWS
-                && item.length() + rows.stream().flatMap(row -> row.details().stream()).mapToInt(String::length).sum() <= MOST_CHARACTERS;
+                && item.length()
+                                + rows.stream()
+                                        .flatMap(row -> row.details().stream())
+                                        .mapToInt(String::length)
+                                        .sum()
+                        <= MOST_CHARACTERS;
     }
 }

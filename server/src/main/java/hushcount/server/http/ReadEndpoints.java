@@ -1,7 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.read.Ranking;
-import hushcount.server.read.release.Stop;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -14,6 +12,7 @@ import hushcount.server.read.FieldValues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.PrivacyReport;
+import hushcount.server.read.Ranking;
 import hushcount.server.read.Selection;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Cadence;
@@ -21,6 +20,7 @@ import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
+import hushcount.server.read.release.Stop;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.PeriodStarts;
 import hushcount.server.read.row.Table;
@@ -273,8 +273,10 @@ final class ReadEndpoints {
         rank(exchange, new Stop(period), new Ranking.Question(selection, groupBy, n, format));
     }
 
-    private void rank(Exchange exchange, Stop stop, Ranking.Question question) throws IOException, InterruptedException {
-        access.ranking(exchange.token(), stop, question, new ReadRoom(exchange)).write(counted -> open(exchange, counted, question.format()));
+    private void rank(Exchange exchange, Stop stop, Ranking.Question question)
+            throws IOException, InterruptedException {
+        access.ranking(exchange.token(), stop, question, new ReadRoom(exchange))
+                .write(counted -> open(exchange, counted, question.format()));
     }
 
     private LookUps lookUps(Exchange exchange, int minute) {

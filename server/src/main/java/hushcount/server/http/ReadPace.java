@@ -46,7 +46,8 @@ final class ReadPace {
     }
 
     boolean admitsUrgent(long nowNanos) {
-        return urgent.take(1, (double) cores * URGENT_PER_SECOND, (double) cores * URGENT_BURST, nowNanos).isZero();
+        return urgent.take(1, (double) cores * URGENT_PER_SECOND, (double) cores * URGENT_BURST, nowNanos)
+                .isZero();
     }
 
     private long gapFor(long processorNanos) {

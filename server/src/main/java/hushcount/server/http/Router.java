@@ -1,7 +1,5 @@
 package hushcount.server.http;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
@@ -10,6 +8,8 @@ import hushcount.server.identity.Token;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,7 +33,8 @@ final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     /** These are short, and keep their thread's high priority. */
-    private static final Set<String> URGENT = Set.of("GET /v1/counts", "GET /v1/releases/latest", "GET /v1/top", "GET /v1/risers");
+    private static final Set<String> URGENT =
+            Set.of("GET /v1/counts", "GET /v1/releases/latest", "GET /v1/top", "GET /v1/risers");
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ThreadLocal<Long> COUNTED_NANOS = ThreadLocal.withInitial(() -> 0L);

@@ -1,10 +1,5 @@
 package hushcount.server.read;
 
-import java.util.concurrent.CompletableFuture;
-import hushcount.server.read.figure.RecentEstimators;
-import hushcount.server.read.chart.Charts;
-import hushcount.server.store.LruCache;
-import hushcount.server.read.release.Stop;
 import hushcount.env.Environment;
 import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
@@ -14,8 +9,12 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.read.chart.Charts;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
+import hushcount.server.read.release.Stop;
+import hushcount.server.store.LruCache;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The one way from a request to the counts and the catalogue. Endpoints hold neither, and get them from here only as a token may see

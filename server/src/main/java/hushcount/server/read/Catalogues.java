@@ -1,13 +1,13 @@
 package hushcount.server.read;
 
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.read.release.Releases;
 import hushcount.server.view.StoredCatalogue;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import hushcount.server.admin.Refusal;
-import hushcount.server.catalogue.Catalogue;
-import hushcount.server.catalogue.LocalFiles;
-import hushcount.server.read.release.Releases;
 
 /** The catalogue that this node's answers use. While a new one is being copied here, that is the one before it. */
 public final class Catalogues {
@@ -32,7 +32,9 @@ public final class Catalogues {
             return Catalogue.EMPTY;
         }
         return open(stored.file())
-                .or(() -> Optional.ofNullable(last).flatMap(before -> open(before.catalogue.id())).filter(old -> old.rows() > 0))
+                .or(() -> Optional.ofNullable(last)
+                        .flatMap(before -> open(before.catalogue.id()))
+                        .filter(old -> old.rows() > 0))
                 .orElseThrow(
                         () -> new Refusal(
                                 503,

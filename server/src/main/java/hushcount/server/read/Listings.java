@@ -1,22 +1,15 @@
 package hushcount.server.read;
 
-import hushcount.server.read.chart.ChartReader;
-import hushcount.server.read.figure.ListedRows;
-import hushcount.server.read.figure.ListedPages;
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
-import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
-import hushcount.server.read.figure.ChanceListings;
-import hushcount.server.read.figure.DayFigures;
-import hushcount.server.read.figure.DelayMarks;
-import hushcount.server.read.figure.Figure;
+import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.figure.ListedPages;
+import hushcount.server.read.figure.ListedRows;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Bridge;
@@ -28,7 +21,6 @@ import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Span;
 import hushcount.server.read.release.Stop;
-import hushcount.server.read.release.Waiting;
 import hushcount.server.read.row.Details;
 import hushcount.server.read.row.DetailsRoom;
 import hushcount.server.read.row.FigureColumns;
@@ -45,18 +37,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -117,8 +108,7 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         Stop stop = new Stop(release, period);
         boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
-        Stream<Reading> readings =
-                isPublished ? StreamSupport.stream(new Pages(stop, filter), false) : Stream.empty();
+        Stream<Reading> readings = isPublished ? StreamSupport.stream(new Pages(stop, filter), false) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
@@ -152,7 +142,8 @@ public final class Listings {
         if (n > MOST_SMALL_ROWS) {
             room.takeTurn();
         }
-        Optional<Stream<Reading>> merged = n <= CounterReader.MOST_TOP_ROWS ? charts.largest(stop, filter, n) : Optional.empty();
+        Optional<Stream<Reading>> merged =
+                n <= CounterReader.MOST_TOP_ROWS ? charts.largest(stop, filter, n) : Optional.empty();
         return merged.orElseGet(() -> rankedByCounters(stop, selection, filter, n));
     }
 
@@ -160,8 +151,7 @@ public final class Listings {
     private Stream<Reading> rankedByCounters(Stop stop, Selection selection, KeyFilter filter, int n) {
         for (int asked = n; ; asked = Math.min(MORE_ROWS * asked, CounterReader.MOST_TOP_ROWS)) {
             int rows = asked;
-            List<Reading> largest = readings(
-                    stop, () -> largest(stop, filter, rows));
+            List<Reading> largest = readings(stop, () -> largest(stop, filter, rows));
             List<Reading> confirmed =
                     largest.stream().filter(Listings::isRanked).limit(n).toList();
             if (confirmed.size() == n || largest.size() < asked) {
@@ -257,12 +247,24 @@ public final class Listings {
 
     /** Adds up all keys of the groups that a search has found. A few artists are read one by one, and many in one pass over the release. */
     private void addWholeGroups(
-            Stop stop, Selection selection, List<String> groupBy, Function<Reading, List<List<String>>> groupsOf, Map<List<String>, Sum> sums) {
+            Stop stop,
+            Selection selection,
+            List<String> groupBy,
+            Function<Reading, List<List<String>>> groupsOf,
+            Map<List<String>, Sum> sums) {
         DayKeys day = stop.release().keys();
-        List<String> fields = day.specs().get(selection.in(day, catalogue).keyIndex()).fields();
-        String column = groupBy.stream().filter(name -> !fields.contains(name)).findFirst().orElseThrow();
+        List<String> fields =
+                day.specs().get(selection.in(day, catalogue).keyIndex()).fields();
+        String column = groupBy.stream()
+                .filter(name -> !fields.contains(name))
+                .findFirst()
+                .orElseThrow();
         int label = groupBy.indexOf(column);
-        List<String> values = sums.keySet().stream().map(group -> group.get(label)).distinct().limit(MOST_READ_APART + 1).toList();
+        List<String> values = sums.keySet().stream()
+                .map(group -> group.get(label))
+                .distinct()
+                .limit(MOST_READ_APART + 1)
+                .toList();
         boolean apart = values.size() <= MOST_READ_APART && stop.spans().size() == 1;
         for (String value : apart ? values : values.subList(0, 1)) {
             Map<String, String> filters = new LinkedHashMap<>(selection.filters());

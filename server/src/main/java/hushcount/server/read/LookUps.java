@@ -1,7 +1,5 @@
 package hushcount.server.read;
 
-import java.util.Optional;
-import hushcount.server.read.figure.RecentEstimators;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
@@ -31,6 +29,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,13 +65,15 @@ public final class LookUps {
         if (known.isPresent()) {
             // The limits and the deadline hold all the same, so that they do not show what other analysts have asked.
             lookUp(1).finish();
-            return withDetails(known.get().layout().table(Map.of(), Stream.of(known.get().reading())));
+            return withDetails(
+                    known.get().layout().table(Map.of(), Stream.of(known.get().reading())));
         }
         if (asksForSum(stop, key)) {
             return many(release, period, KeyListBody.ofSum(key));
         }
         RowReadings readings = readKey(stop, key);
-        var found = new RecentLookUps.Found(readings.layout(), readings.all().findFirst().orElseThrow());
+        var found = new RecentLookUps.Found(
+                readings.layout(), readings.all().findFirst().orElseThrow());
         recent.keep(name, found);
         return withDetails(found.layout().table(Map.of(), Stream.of(found.reading())));
     }

@@ -1,13 +1,6 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import java.time.Duration;
-import java.util.Collection;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.Scope;
@@ -19,8 +12,15 @@ import hushcount.server.store.LruCache;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,11 @@ public final class Ranking {
 
     public record Question(Selection selection, @Nullable List<String> groupBy, int n, RowFormat format) {
         private long characters() {
-            return Stream.of(selection.fields(), selection.filters().keySet(), selection.filters().values(), List.of(selection.search()))
+            return Stream.of(
+                            selection.fields(),
+                            selection.filters().keySet(),
+                            selection.filters().values(),
+                            List.of(selection.search()))
                     .flatMap(Collection::stream)
                     .mapToLong(String::length)
                     .sum();
@@ -63,7 +67,13 @@ public final class Ranking {
     private final Question question;
     private final Name name;
 
-    Ranking(Environment env, Listings listings, Catalogue seen, LruCache<Name, CompletableFuture<Answer>> kept, Stop stop, Question question) {
+    Ranking(
+            Environment env,
+            Listings listings,
+            Catalogue seen,
+            LruCache<Name, CompletableFuture<Answer>> kept,
+            Stop stop,
+            Question question) {
         this.env = env;
         this.listings = listings;
         this.kept = kept;
@@ -75,8 +85,8 @@ public final class Ranking {
     public void write(Destination destination) throws IOException, InterruptedException {
         CompletableFuture<Answer> own = new CompletableFuture<>();
         long nameBytes = NAME_BYTES + (long) Character.BYTES * question.characters();
-        CompletableFuture<Answer> first = kept.getOrPut(name, () -> own, nameBytes);
-        Optional<Answer> known = first.equals(own) ? Optional.empty() : await(first);
+        Optional<CompletableFuture<Answer>> earlier = kept.putIfAbsent(name, own, nameBytes);
+        Optional<Answer> known = earlier.isEmpty() ? Optional.empty() : await(earlier.get());
         if (known.isPresent()) {
             destination.open(known.get().counted).write(known.get().bytes);
             return;
@@ -90,7 +100,7 @@ public final class Ranking {
                 kept.put(name, own, nameBytes + out.written);
             }
         } finally {
-            if (own.cancel(false) && first.equals(own)) {
+            if (own.cancel(false) && earlier.isEmpty()) {
                 kept.remove(name);
             }
         }

@@ -1,10 +1,5 @@
 package hushcount.server.read;
 
-import hushcount.server.read.chart.ChartReader;
-import hushcount.server.read.figure.Reading;
-import hushcount.server.read.release.Stop;
-import java.util.Optional;
-import java.util.stream.Stream;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.admin.Refusal;
@@ -14,14 +9,19 @@ import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
+import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.DayKeys;
+import hushcount.server.read.release.Stop;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,13 +30,17 @@ public final class LruCache<K, V> {
         }
     }
 
-    /** The value is made under the cache's lock, so that must be quick. */
-    public synchronized V getOrPut(K key, Supplier<V> make, long entryBytes) {
-        return get(key).orElseGet(() -> {
-            V value = make.get();
+    /** Returns the value that was there, or nothing if this one was put. */
+    public synchronized Optional<V> putIfAbsent(K key, V value, long entryBytes) {
+        Optional<V> known = get(key);
+        if (known.isEmpty()) {
             put(key, value, entryBytes);
-            return value;
-        });
+        }
+        return known;
+    }
+
+    public V getOrPut(K key, V value, long entryBytes) {
+        return putIfAbsent(key, value, entryBytes).orElse(value);
     }
 
     public synchronized void remove(K key) {

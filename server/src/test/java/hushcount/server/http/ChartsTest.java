@@ -65,8 +65,14 @@ class ChartsTest extends WithStagedNode {
             node.counters.play(TRACKS - track, 0, "t" + track, "US");
             node.counters.play((TRACKS - track) / 2, 0, "t" + track, "SE");
             if (track % 13 > 0) {
-                catalogue.append("t%d,Café’s %d,Artist %d%s,Label %d,%d\n".formatted(
-                        track, track, track % 100, track % 7 == 0 ? "; Guest" : "", track % 3, track % 11 == 0 ? 2030 : 2020));
+                catalogue.append("t%d,Café’s %d,Artist %d%s,Label %d,%d\n"
+                        .formatted(
+                                track,
+                                track,
+                                track % 100,
+                                track % 7 == 0 ? "; Guest" : "",
+                                track % 3,
+                                track % 11 == 0 ? 2030 : 2020));
             }
         }
         node.post("operator", "/v1/catalogue", "text/csv", catalogue.toString());
@@ -79,12 +85,15 @@ class ChartsTest extends WithStagedNode {
     }
 
     private Stop stop(int minute, int periodMinutes) {
-        return new Stop(releases.at(minute), periodMinutes == 0 ? null : Period.ofLength(periodMinutes, releases.at(minute)));
+        return new Stop(
+                releases.at(minute), periodMinutes == 0 ? null : Period.ofLength(periodMinutes, releases.at(minute)));
     }
 
-    private static String ask(Access access, Token reader, Stop stop, Selection selection, List<String> groupBy, int n) throws IOException, InterruptedException {
+    private static String ask(Access access, Token reader, Stop stop, Selection selection, List<String> groupBy, int n)
+            throws IOException, InterruptedException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        access.ranking(reader, stop, new Ranking.Question(selection, groupBy, n, RowFormat.CSV), Room.UNLIMITED).write(_ -> out);
+        access.ranking(reader, stop, new Ranking.Question(selection, groupBy, n, RowFormat.CSV), Room.UNLIMITED)
+                .write(_ -> out);
         return out.toString(StandardCharsets.UTF_8);
     }
 
@@ -107,11 +116,14 @@ class ChartsTest extends WithStagedNode {
         }
     }
 
-    private void assertSameWithoutCounters(Token reader, Stop stop, Selection selection, List<String> groupBy) throws Exception {
+    private void assertSameWithoutCounters(Token reader, Stop stop, Selection selection, List<String> groupBy)
+            throws Exception {
         String expected = ask(newAccess(), reader, stop, selection, groupBy, 50);
         node.counters.callsUntilFailure.set(0);
         for (int time = 0; time < 2; time++) {
-            assertThat(ask(busy, reader, stop, selection, groupBy, 50)).as("%s for %s", selection, reader.grant()).isEqualTo(expected);
+            assertThat(ask(busy, reader, stop, selection, groupBy, 50))
+                    .as("%s for %s", selection, reader.grant())
+                    .isEqualTo(expected);
         }
         node.counters.callsUntilFailure.set(Integer.MAX_VALUE);
     }
@@ -127,7 +139,8 @@ class ChartsTest extends WithStagedNode {
         askOften(stop, SELECTIONS.getFirst(), 1);
 
         assertSameWithoutCounters(READERS.get(1), stop, SELECTIONS.get(1), null);
-        assertThat(ask(busy, READERS.getFirst(), stop, SELECTIONS.get(4), null, 50)).contains("t2199,US", "t2199,SE");
+        assertThat(ask(busy, READERS.getFirst(), stop, SELECTIONS.get(4), null, 50))
+                .contains("t2199,US", "t2199,SE");
     }
 
     @Test
@@ -166,13 +179,17 @@ class ChartsTest extends WithStagedNode {
             assertThat(lookUp(busy, stop, key)).isEqualTo(expected);
             node.counters.callsUntilFailure.set(Integer.MAX_VALUE);
             Token stranger = reader(Map.of("label", List.of("Another")));
-            assertThatThrownBy(() -> busy.lookUps(stranger, stop.release().minute(), Room.UNLIMITED).one(stop.release(), stop.period(), key)).hasMessageContaining("scope");
+            assertThatThrownBy(() -> busy.lookUps(stranger, stop.release().minute(), Room.UNLIMITED)
+                            .one(stop.release(), stop.period(), key))
+                    .hasMessageContaining("scope");
         }
     }
 
     private static byte[] lookUp(Access access, Stop stop, Map<String, String> key) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        access.lookUps(READERS.getFirst(), stop.release().minute(), Room.UNLIMITED).one(stop.release(), stop.period(), key).writeTo(out, RowFormat.CSV);
+        access.lookUps(READERS.getFirst(), stop.release().minute(), Room.UNLIMITED)
+                .one(stop.release(), stop.period(), key)
+                .writeTo(out, RowFormat.CSV);
         return out.toByteArray();
     }
 }

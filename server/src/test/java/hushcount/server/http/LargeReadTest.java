@@ -2,7 +2,6 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.read.chart.ChartReader;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.Catalogue;
@@ -10,6 +9,7 @@ import hushcount.server.read.Catalogues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
+import hushcount.server.read.chart.ChartReader;
 import hushcount.server.read.release.Cadence;
 import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Release;

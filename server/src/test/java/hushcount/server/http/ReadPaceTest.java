@@ -12,7 +12,9 @@ class ReadPaceTest {
     void aBurstPassesAndAFloodIsSpacedHoweverLongTheQuietWas() {
         ReadPace pace = new ReadPace(2, 0);
         for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
-            List<Duration> waits = Stream.generate(() -> read(pace, now, Duration.ofSeconds(1))).limit(301).toList();
+            List<Duration> waits = Stream.generate(() -> read(pace, now, Duration.ofSeconds(1)))
+                    .limit(301)
+                    .toList();
             assertThat(waits.subList(0, 201)).containsOnly(Duration.ZERO);
             assertThat(waits.get(201)).isEqualTo(Duration.ofMillis(2));
             assertThat(waits.getLast()).isEqualTo(Duration.ofMillis(200));
@@ -22,7 +24,9 @@ class ReadPaceTest {
     @Test
     void cheapReadsGetHalfOfTheProcessorsButOnlyAFewOutrankIngest() {
         ReadPace pace = new ReadPace(2, 0);
-        List<Duration> waits = Stream.generate(() -> read(pace, 0, Duration.ofNanos(170_000))).limit(7001).toList();
+        List<Duration> waits = Stream.generate(() -> read(pace, 0, Duration.ofNanos(170_000)))
+                .limit(7001)
+                .toList();
         assertThat(waits.getLast()).isEqualTo(Duration.ofSeconds(1));
         assertThat(waits.stream().filter(_ -> pace.admitsUrgent(0))).hasSize(200);
     }

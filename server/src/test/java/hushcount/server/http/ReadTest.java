@@ -319,13 +319,13 @@ class ReadTest extends WithStagedNode {
     @Test
     void rankingsAndDownloadsWaitForADeadlineToo() throws Exception {
         node.counters.play(1000, 0, "hit", "US");
-        List<String> paths = List.of("/v1/top?minute=%s", "/v1/risers?since=2026-03-06T04:00:00Z&minute=%s", "/v1/releases/%s/counts");
+        List<String> paths = List.of(
+                "/v1/top?minute=%s", "/v1/risers?since=2026-03-06T04:00:00Z&minute=%s", "/v1/releases/%s/counts");
         for (int i = 0; i < 30; i++) {
             // Each asks for another release, so that each reaches the counters.
             String path = paths.get(i % 3).formatted(Minutes.format(StagedController.LATEST - i));
             long start = System.nanoTime();
-            var answer =
-                    node.client.send(node.request("analyst", path).build(), BodyHandlers.discarding());
+            var answer = node.client.send(node.request("analyst", path).build(), BodyHandlers.discarding());
             assertThat(System.nanoTime() - start).isGreaterThan(10_000_000);
             assertThat(answer.statusCode()).isEqualTo(200);
         }

@@ -50,7 +50,11 @@ public record Row(byte[] key, long count, long earlier, boolean hiddenEarlier, b
 
     /** The key comes first, as {@link ByteReader#readBytes} reads it. */
     public void writeTo(ByteWriter out) {
-        out.writeBytes(key).writeSignedVarint(count).writeSignedVarint(earlier).writeBoolean(hiddenEarlier).writeBytes(packedWaypoints);
+        out.writeBytes(key)
+                .writeSignedVarint(count)
+                .writeSignedVarint(earlier)
+                .writeBoolean(hiddenEarlier)
+                .writeBytes(packedWaypoints);
     }
 
     public static Row readFrom(ByteReader in) {

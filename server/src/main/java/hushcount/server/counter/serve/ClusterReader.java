@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.counter.file.KeyHasher;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +153,9 @@ public final class ClusterReader implements CounterReader {
     private boolean noteLookUp() {
         long now = env.nanoTime();
         long lastCalm = now + CALM_BURST_NANOS;
-        return calmAgainNanos.updateAndGet(before -> now + Math.clamp(before - now + CALM_GAP_NANOS, CALM_GAP_NANOS, CALM_BURST_NANOS)) == lastCalm;
+        return calmAgainNanos.updateAndGet(
+                        before -> now + Math.clamp(before - now + CALM_GAP_NANOS, CALM_GAP_NANOS, CALM_BURST_NANOS))
+                == lastCalm;
     }
 
     private static List<KeyCounts> inOrder(Map<Integer, byte[]> found, int[] shards, int[] minutes) {

@@ -1,10 +1,9 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.store.LruCache;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.SpanTotals;
-import java.util.LinkedHashMap;
+import hushcount.server.store.LruCache;
 import org.jspecify.annotations.Nullable;
 
 /** The most recently scanned releases. Published counts never change, so none is ever stale. */
@@ -32,7 +31,7 @@ final class ShardReleases {
     ShardRelease get(int shard, History history, Scan scan) {
         Name name =
                 new Name(shard, history.plan().fingerprint(), scan.filter().keyIndex(), scan.minute(), scan.since());
-        Slot slot = recent.getOrPut(name, Slot::new, ENTRY_BYTES);
+        Slot slot = recent.getOrPut(name, new Slot(), ENTRY_BYTES);
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {

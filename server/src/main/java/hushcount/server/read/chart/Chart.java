@@ -42,7 +42,10 @@ final class Chart {
                 }
             }
         }
-        rowsByRank = order.build().sorted().mapToInt(entry -> Math.floorMod(entry, MOST_ROWS)).toArray();
+        rowsByRank = order.build()
+                .sorted()
+                .mapToInt(entry -> Math.floorMod(entry, MOST_ROWS))
+                .toArray();
     }
 
     int size() {
@@ -68,7 +71,9 @@ final class Chart {
     }
 
     IntStream inKeyOrder(IntStream ranks) {
-        return ranks.mapToLong(rank -> (long) rowsByRank[rank] << Integer.SIZE | rank).sorted().mapToInt(entry -> (int) entry);
+        return ranks.mapToLong(rank -> (long) rowsByRank[rank] << Integer.SIZE | rank)
+                .sorted()
+                .mapToInt(entry -> (int) entry);
     }
 
     private int runOf(int rank) {

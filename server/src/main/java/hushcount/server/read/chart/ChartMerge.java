@@ -32,7 +32,9 @@ final class ChartMerge {
     }
 
     Optional<Chart> ofLargest(int n) {
-        fetch(() -> ListedPages.largest(counters, stop, all, n).stream().sorted(Row.BY_KEY).toList());
+        fetch(() -> ListedPages.largest(counters, stop, all, n).stream()
+                .sorted(Row.BY_KEY)
+                .toList());
         return chart(rows < n);
     }
 

@@ -50,7 +50,10 @@ public final class Charts {
     private record Subject(int keyIndex, int periodMinutes, int minute) {
         static Subject of(Stop stop, int keyIndex) {
             Period period = stop.period();
-            return new Subject(keyIndex, period == null ? 0 : period.length(), stop.release().minute());
+            return new Subject(
+                    keyIndex,
+                    period == null ? 0 : period.length(),
+                    stop.release().minute());
         }
 
         Subject before() {
@@ -114,14 +117,19 @@ public final class Charts {
             this.filter = filter;
             stopId = stop.id();
             subject = Subject.of(stop, filter.keyIndex());
-            demand = demands.getOrPut(subject, () -> new Demand(new AtomicInteger(), new AtomicInteger(), new AtomicInteger()), ENTRY_BYTES);
+            demand = demands.getOrPut(
+                    subject,
+                    new Demand(new AtomicInteger(), new AtomicInteger(), new AtomicInteger()),
+                    ENTRY_BYTES);
             demand.questions.incrementAndGet();
         }
 
         Optional<Stream<Reading>> largest(int n) {
             return whole().or(this::head).flatMap(chart -> {
                 int[] ranks = matching(chart).limit(n).toArray();
-                if (chart.isWhole() ? chart.size() > HEAD_ROWS && (ranks.length < n || ranks[n - 1] >= HEAD_ROWS) : ranks.length < n) {
+                if (chart.isWhole()
+                        ? chart.size() > HEAD_ROWS && (ranks.length < n || ranks[n - 1] >= HEAD_ROWS)
+                        : ranks.length < n) {
                     demand.beyondHead.incrementAndGet();
                 }
                 return chart.isWhole() || ranks.length == n
@@ -137,7 +145,9 @@ public final class Charts {
 
         private boolean hasReached(Function<Demand, AtomicInteger> count, int threshold) {
             return count.apply(demand).get() >= threshold
-                    || demands.get(subject.before()).filter(earlier -> count.apply(earlier).get() >= threshold).isPresent();
+                    || demands.get(subject.before())
+                            .filter(earlier -> count.apply(earlier).get() >= threshold)
+                            .isPresent();
         }
 
         /** If the charts in demand do not fit together, merging one drops another. So a subject must earn each further merge. */
@@ -147,7 +157,9 @@ public final class Charts {
         }
 
         private Optional<Chart> head() {
-            return hasReached(Demand::questions, QUESTIONS_FOR_HEAD) && mayUse(false) ? merged(false) : Optional.empty();
+            return hasReached(Demand::questions, QUESTIONS_FOR_HEAD) && mayUse(false)
+                    ? merged(false)
+                    : Optional.empty();
         }
 
         private Optional<Chart> whole() {
@@ -192,7 +204,8 @@ public final class Charts {
             }
             return shared(
                             new IndexName(new ChartName(stopId, subject.keyIndex, chart.isWhole()), catalogue.id()),
-                            () -> new ChartIndex(chart, stop.release().keyFields().get(subject.keyIndex), catalogue),
+                            () -> new ChartIndex(
+                                    chart, stop.release().keyFields().get(subject.keyIndex), catalogue),
                             ChartIndex::heapBytes)
                     .candidates(filter);
         }
@@ -202,22 +215,24 @@ public final class Charts {
     @SuppressWarnings("unchecked") // Each type of name has one type of value.
     private <T> T shared(Record name, Supplier<T> make, ToLongFunction<T> heapBytes) {
         CompletableFuture<T> own = new CompletableFuture<>();
-        CompletableFuture<T> first = (CompletableFuture<T>) kept.getOrPut(name, () -> own, ENTRY_BYTES);
-        if (first.equals(own)) {
-            env.threads("chart", Urgency.BULK).newThread(() -> {
-                making.acquireUninterruptibly();
-                try {
-                    T value = make.get();
-                    kept.put(name, own, ENTRY_BYTES + heapBytes.applyAsLong(value));
-                    own.complete(value);
-                } catch (RuntimeException | InternalError failure) {
-                    kept.remove(name);
-                    own.completeExceptionally(failure);
-                } finally {
-                    making.release();
-                }
-            }).start();
+        Optional<CompletableFuture<?>> earlier = kept.putIfAbsent(name, own, ENTRY_BYTES);
+        if (earlier.isEmpty()) {
+            env.threads("chart", Urgency.BULK)
+                    .newThread(() -> {
+                        making.acquireUninterruptibly();
+                        try {
+                            T value = make.get();
+                            kept.put(name, own, ENTRY_BYTES + heapBytes.applyAsLong(value));
+                            own.complete(value);
+                        } catch (RuntimeException | InternalError failure) {
+                            kept.remove(name);
+                            own.completeExceptionally(failure);
+                        } finally {
+                            making.release();
+                        }
+                    })
+                    .start();
         }
-        return Waiting.awaitCounters(first);
+        return Waiting.awaitCounters((CompletableFuture<T>) earlier.orElse(own));
     }
 }

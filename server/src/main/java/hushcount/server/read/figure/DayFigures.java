@@ -1,9 +1,5 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.Estimate;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import hushcount.server.read.figure.GroupEstimators.Group;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
@@ -11,20 +7,20 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
-import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
+import hushcount.server.read.figure.GroupEstimators.Group;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +58,10 @@ public final class DayFigures {
                 .<@Nullable Group>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0))
                         ? null
                         : distinct.computeIfAbsent(
-                                new Group(KeyCodec.keyIndex(key, 0), Tallies.groupOf(parameters, key), preferences.contains(key, 0, key.length)),
+                                new Group(
+                                        KeyCodec.keyIndex(key, 0),
+                                        Tallies.groupOf(parameters, key),
+                                        preferences.contains(key, 0, key.length)),
                                 first -> first))
                 .toList();
         estimators = lookUp.estimators(release, List.copyOf(distinct.keySet()), minutes);
@@ -109,7 +108,9 @@ public final class DayFigures {
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
         return new Figure(
                 Interval.ofChange(count - before, stddev(key, since, minute)),
-                estimate(key, estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count)));
+                estimate(
+                        key,
+                        estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count)));
     }
 
     private @Nullable Estimate estimate(int key, Function<Estimator, Estimate> question) {

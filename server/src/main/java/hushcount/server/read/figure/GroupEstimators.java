@@ -1,31 +1,20 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.Estimate;
-import java.util.function.Function;
 import hushcount.formats.Minutes;
-import hushcount.privacy.Interval;
-import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Parameters;
-import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
-import hushcount.privacy.Timetable;
+import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
-import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
-import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The estimators of some groups of keys at some minutes of a day. Once their tallies have been awaited, any thread may use them. */
 final class GroupEstimators {
@@ -89,5 +78,4 @@ final class GroupEstimators {
     private long tally(int position, int minuteOfDay) {
         return Objects.requireNonNullElse(tallies.count(position, midnight + minuteOfDay), 0L);
     }
-
 }

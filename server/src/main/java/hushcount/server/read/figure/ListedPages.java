@@ -50,6 +50,12 @@ public final class ListedPages {
     }
 
     private CompletableFuture<Page> fetch(byte[] after) {
-        return counters.listed(span.end().topology(), span.end().day(), span.since(), span.end().minute(), filter, after);
+        return counters.listed(
+                span.end().topology(),
+                span.end().day(),
+                span.since(),
+                span.end().minute(),
+                filter,
+                after);
     }
 }

@@ -1,8 +1,5 @@
 package hushcount.server.read.figure;
 
-import java.util.OptionalLong;
-import java.util.function.Consumer;
-import hushcount.env.Environment;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.server.counter.query.Row;
 import hushcount.server.read.release.Coverage;
@@ -15,9 +12,10 @@ import hushcount.wire.ByteWriter;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +50,11 @@ public final class ListedRows {
     /** The same for rows that are read once. It holds the estimators of only some groups at a time. */
     public static List<Reading> fetchReadings(SteadyLookUp lookUp, Stop stop, Supplier<List<Row>> fetch) {
         List<Reading> readings = new ArrayList<>();
-        fetch(lookUp, stop, fetch, run -> IntStream.range(0, run.size()).mapToObj(run::reading).forEach(readings::add));
+        fetch(
+                lookUp,
+                stop,
+                fetch,
+                run -> IntStream.range(0, run.size()).mapToObj(run::reading).forEach(readings::add));
         return readings;
     }
 
@@ -73,7 +75,11 @@ public final class ListedRows {
         delayMarks = new DelayMarks(lookUp, Room.UNLIMITED, List.of(stop), release, keys);
         chanceListings = new ChanceListings(release, keys);
         for (int row = 0; row < rows.size() && chanceListings.arePossible(); row++) {
-            chanceListings.offer(row, release.minute(), rows.get(row).count(), rows.get(row).waypoints().latest());
+            chanceListings.offer(
+                    row,
+                    release.minute(),
+                    rows.get(row).count(),
+                    rows.get(row).waypoints().latest());
         }
         chanceListings.resolve(lookUp);
         lookUp.finish();
@@ -106,7 +112,9 @@ public final class ListedRows {
         Figure total = figures.total(position, minute, waypoints, row.count());
         Figure change = since == null
                 ? total
-                : row.hiddenEarlier() ? null : figures.change(position, since, minute, row.earlier(), waypoints, row.count());
+                : row.hiddenEarlier()
+                        ? null
+                        : figures.change(position, since, minute, row.earlier(), waypoints, row.count());
         return new Reading(
                 row.key(),
                 minute,

@@ -24,7 +24,8 @@ public final class RecentEstimators {
     /** Empty for estimators that are unlikely to be needed again. */
     static Optional<Name> nameOf(List<GroupEstimators.Group> groups, int[] minutes) {
         return groups.size() == 1 && minutes.length <= MOST_MINUTES
-                ? Optional.of(new Name(groups.getFirst(), Arrays.stream(minutes).boxed().toList()))
+                ? Optional.of(new Name(
+                        groups.getFirst(), Arrays.stream(minutes).boxed().toList()))
                 : Optional.empty();
     }
 

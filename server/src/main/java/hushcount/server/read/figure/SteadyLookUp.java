@@ -1,13 +1,13 @@
 package hushcount.server.read.figure;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**

@@ -1,12 +1,12 @@
 package hushcount.server.read.release;
 
-import hushcount.server.view.Schedule;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Publication;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.time.Duration;

@@ -29,7 +29,10 @@ public record Stop(Release release, @Nullable Period period) {
     public Id id() {
         return new Id(
                 spans().stream()
-                        .map(span -> new SpanId(span.end().firstOfDay(), span.since(), span.end().minute()))
+                        .map(span -> new SpanId(
+                                span.end().firstOfDay(),
+                                span.since(),
+                                span.end().minute()))
                         .toList(),
                 coverage());
     }

@@ -1,6 +1,5 @@
 package hushcount.server.read.row;
 
-import java.util.stream.Collectors;
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,8 @@ public final class RowLayout {
     private static final Set<String> OWN_NAMES = Stream.of(
                     FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED, UNCONFIRMED))
             .flatMap(List::stream)
-            .map(Column::name).collect(Collectors.toUnmodifiableSet());
+            .map(Column::name)
+            .collect(Collectors.toUnmodifiableSet());
 
     private final List<Column> columns = new ArrayList<>();
     private final int[][] fieldColumns;
@@ -87,7 +88,10 @@ public final class RowLayout {
     /** A key field called {@code count}, say, must not pass for the count, nor {@code key_count} for that field. */
     public static Column fieldColumn(String field) {
         return new Column(
-                OWN_NAMES.contains(field.startsWith("key_") ? field.replaceFirst("^(key_)+", "") : field) ? "key_" + field : field, Column.Type.TEXT);
+                OWN_NAMES.contains(field.startsWith("key_") ? field.replaceFirst("^(key_)+", "") : field)
+                        ? "key_" + field
+                        : field,
+                Column.Type.TEXT);
     }
 
     public Counted counted() {
