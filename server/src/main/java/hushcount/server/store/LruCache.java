@@ -2,7 +2,6 @@ package hushcount.server.store;
 
 import java.util.LinkedHashMap;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** Keeps the most recently used values within a number of bytes. Any thread may use it. */
 public final class LruCache<K, V> {

@@ -125,6 +125,7 @@ final class ChartIndex {
     /** Each of a hash's up to four bits comes from another quarter of it, once it is spread over 64 bits. */
     private static int bitOf(int hash, int number, int bits) {
         long spread = hash * 0x9E3779B97F4A7C15L;
-        return (char) ((spread ^ spread >>> 29) >>> number * Character.SIZE) * bits >>> Character.SIZE;
+        int quarter = (char) ((spread ^ (spread >>> 29)) >>> (number * Character.SIZE));
+        return (quarter * bits) >>> Character.SIZE;
     }
 }

@@ -118,9 +118,7 @@ public final class Charts {
             stopId = stop.id();
             subject = Subject.of(stop, filter.keyIndex());
             demand = demands.getOrPut(
-                    subject,
-                    new Demand(new AtomicInteger(), new AtomicInteger(), new AtomicInteger()),
-                    ENTRY_BYTES);
+                    subject, new Demand(new AtomicInteger(), new AtomicInteger(), new AtomicInteger()), ENTRY_BYTES);
             demand.questions.incrementAndGet();
         }
 
