@@ -1,6 +1,5 @@
 package hushcount.bench;
 
-import hushcount.bench.reads.ReadsBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.accuracy.ListingBenchmark;
@@ -17,6 +16,7 @@ import hushcount.bench.fleet.RecoveryBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.ledger.JudgingOnceBenchmark;
 import hushcount.bench.ledger.OpeningBenchmark;
+import hushcount.bench.reads.ReadsBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;

@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.read.chart.ChartReader;
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.catalogue.Catalogue;
@@ -68,7 +67,8 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         Selection all = new Selection(Set.copyOf(fields), Map.of(), "");
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
-        Listings listings = new Listings(api.env(), counters, api.charts().reader(counters, Catalogue.EMPTY), Catalogue.EMPTY, Room.UNLIMITED);
+        Listings listings = new Listings(
+                api.env(), counters, api.charts().reader(counters, Catalogue.EMPTY), Catalogue.EMPTY, Room.UNLIMITED);
         return switch (kind) {
             case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->
@@ -94,18 +94,14 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         LocalDays.UTC,
                                         Room.UNLIMITED),
                                 key);
-            case DOWNLOAD ->
-                listings.all(release, all, false);
+            case DOWNLOAD -> listings.all(release, all, false);
             case SEARCH ->
-                listings
-                        .all(
-                                release,
-                                new Selection(
-                                        Set.copyOf(fields), keyIndex == 0 ? Map.of("region", region) : Map.of(), "t"),
-                                true);
+                listings.all(
+                        release,
+                        new Selection(Set.copyOf(fields), keyIndex == 0 ? Map.of("region", region) : Map.of(), "t"),
+                        true);
             case TOP -> listings.top(release, all, 3);
-            case RISERS ->
-                listings.risers(release, period, all, 3);
+            case RISERS -> listings.risers(release, period, all, 3);
         };
     }
 

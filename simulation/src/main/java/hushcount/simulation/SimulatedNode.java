@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.read.chart.Charts;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.privacy.noise.Salts;
@@ -13,6 +12,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.node.Services;
 import hushcount.server.peer.Peers;
+import hushcount.server.read.chart.Charts;
 import hushcount.server.read.release.Releases;
 import hushcount.server.store.Directories;
 import hushcount.server.view.HeapLender;
@@ -274,7 +274,11 @@ final class SimulatedNode {
                     watcher.accept(Objects.requireNonNull(services.link.current()));
                 }
             });
-            Api api = new Api(process, services, new Releases(process, services.link, services.link), new Charts(process, process.maxHeapBytes() / 10));
+            Api api = new Api(
+                    process,
+                    services,
+                    new Releases(process, services.link, services.link),
+                    new Charts(process, process.maxHeapBytes() / 10));
             services.join(List::of);
             born.started.complete(api);
         } catch (IOException e) {

@@ -38,7 +38,8 @@ final class Analysts {
         urls = cluster.urls();
         for (int number = 0; number < TOKENS; number++) {
             tokens.add(Token.newSecret());
-            cluster.api(Role.OPERATOR).admin(new AdminRequest.CreateToken(Token.of("reader-" + number, Role.ANALYST, tokens.getLast())));
+            cluster.api(Role.OPERATOR)
+                    .admin(new AdminRequest.CreateToken(Token.of("reader-" + number, Role.ANALYST, tokens.getLast())));
         }
     }
 
@@ -52,7 +53,9 @@ final class Analysts {
                 URI url = urls.get(connection % urls.size());
                 String token = tokens.get(connection % TOKENS);
                 threads.execute(() -> {
-                    for (long due = nextDue.getAndAdd(gap); due - end < 0 && System.nanoTime() - end < 0; due = nextDue.getAndAdd(gap)) {
+                    for (long due = nextDue.getAndAdd(gap);
+                            due - end < 0 && System.nanoTime() - end < 0;
+                            due = nextDue.getAndAdd(gap)) {
                         LockSupport.parkNanos(due - System.nanoTime());
                         ask(url.resolve(kind.draw(ThreadLocalRandom.current())), token, due, outcome);
                     }

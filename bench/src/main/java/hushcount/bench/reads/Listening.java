@@ -92,7 +92,11 @@ final class Listening implements AutoCloseable {
                         "e" + sent++,
                         "u" + sent / EVENTS_PER_LISTENER,
                         now,
-                        Map.of("track", Music.track(Music.popular(Music.TRACKS, random)), "region", Music.region(random))))
+                        Map.of(
+                                "track",
+                                Music.track(Music.popular(Music.TRACKS, random)),
+                                "region",
+                                Music.region(random))))
                 .limit(BATCH_EVENTS)
                 .toList();
     }

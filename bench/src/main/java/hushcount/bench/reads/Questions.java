@@ -19,10 +19,14 @@ enum Questions {
     String draw(RandomGenerator random) {
         return switch (this) {
             case TOPS -> "/v1/top?n=100" + commonFilter(random);
-            case RISERS -> "/v1/risers?n=100&since=" + PERIODS.get(random.nextInt(PERIODS.size())) + commonFilter(random);
-            case LOOK_UPS -> "/v1/counts?track=" + Music.track(Music.popular(2 * Music.TRACKS, random)) + "&region=" + Music.region(random);
+            case RISERS ->
+                "/v1/risers?n=100&since=" + PERIODS.get(random.nextInt(PERIODS.size())) + commonFilter(random);
+            case LOOK_UPS ->
+                "/v1/counts?track=" + Music.track(Music.popular(2 * Music.TRACKS, random)) + "&region="
+                        + Music.region(random);
             case NEW_TOPS -> "/v1/top?n=" + random.nextInt(10, 101) + rareFilter(random);
-            case GROUPS -> "/v1/top?n=100&group_by=" + (random.nextBoolean() ? "artist" : "album") + commonFilter(random);
+            case GROUPS ->
+                "/v1/top?n=100&group_by=" + (random.nextBoolean() ? "artist" : "album") + commonFilter(random);
         };
     }
 

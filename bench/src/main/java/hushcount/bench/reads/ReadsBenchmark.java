@@ -2,8 +2,8 @@ package hushcount.bench.reads;
 
 import hushcount.bench.Figures;
 import hushcount.bench.Processes;
-import hushcount.cli.api.Failure;
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.server.identity.Role;
@@ -55,10 +55,16 @@ public final class ReadsBenchmark implements Callable<Void> {
                 .start()) {
             cluster.nodes().forEach(LocalNode::stop);
             for (int node = 0; node < cores.size(); node++) {
-                cluster.nodes().get(node).startUnder(List.of("taskset", "-c", cores.get(node).toString()));
+                cluster.nodes()
+                        .get(node)
+                        .startUnder(List.of("taskset", "-c", cores.get(node).toString()));
             }
             cluster.awaitReady();
-            cluster.api(Role.OPERATOR).upload("/v1/catalogue", Music.writeCatalogue(cluster.directory().resolve("catalogue.csv")), Map.of());
+            cluster.api(Role.OPERATOR)
+                    .upload(
+                            "/v1/catalogue",
+                            Music.writeCatalogue(cluster.directory().resolve("catalogue.csv")),
+                            Map.of());
             measureCases(cluster).put("listed_keys", checkRankings(cluster)).print();
         }
         return null;
@@ -66,9 +72,11 @@ public final class ReadsBenchmark implements Callable<Void> {
 
     private Figures measureCases(LocalCluster cluster) throws IOException, InterruptedException {
         Analysts analysts = new Analysts(cluster);
-        Processes nodes = new Processes(cluster.nodes().stream().map(LocalNode::process).toList());
+        Processes nodes =
+                new Processes(cluster.nodes().stream().map(LocalNode::process).toList());
         Figures all = new Figures();
-        try (Listening listening = new Listening(cluster); ExecutorService background = Executors.newCachedThreadPool()) {
+        try (Listening listening = new Listening(cluster);
+                ExecutorService background = Executors.newCachedThreadPool()) {
             listening.fillDay();
             List<Future<Void>> loops = List.of(
                     background.submit(() -> listening.send(events)),
@@ -110,13 +118,15 @@ public final class ReadsBenchmark implements Callable<Void> {
     /** Each label's risers must be the rows of a download, which no node keeps. Returns how many rows that has. */
     private static int checkRankings(LocalCluster cluster) {
         Api analyst = cluster.api(cluster.nodes().getFirst(), Role.ANALYST);
-        String minute = analyst.read("/v1/releases/latest").require().required("minute").asString();
+        String minute =
+                analyst.read("/v1/releases/latest").require().required("minute").asString();
         List<JsonNode> rows = rowsOf(analyst, "/v1/releases/" + minute + "/counts?format=json&since=1h");
         for (int number = 0; number < Music.LABELS; number++) {
             String label = "Label" + number;
             List<JsonNode> expected = rows.stream()
                     .filter(row -> row.required("label").asString().equals(label))
-                    .sorted(Comparator.comparingLong(row -> -row.required("change").asLong()))
+                    .sorted(Comparator.comparingLong(
+                            row -> -row.required("change").asLong()))
                     .limit(100)
                     .toList();
             if (!expected.equals(rowsOf(analyst, "/v1/risers?n=100&since=1h&minute=" + minute + "&label=" + label))) {
