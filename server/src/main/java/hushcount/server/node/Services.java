@@ -60,6 +60,7 @@ public final class Services implements AutoCloseable {
     private final String self;
     private final RaftHost raft;
     private final SampledClock wallClock;
+    private final int processors;
     private final DiskProbe diskProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
@@ -98,6 +99,7 @@ public final class Services implements AutoCloseable {
         folder = new FolderLevel(data, config, peers::requireLevel);
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
+        processors = env.processors();
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
@@ -183,6 +185,7 @@ public final class Services implements AutoCloseable {
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
                 clockOffset(),
+                new NodeReport.Machine(processors, disk.totalBytes()),
                 ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),
