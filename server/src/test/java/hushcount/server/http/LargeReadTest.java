@@ -9,6 +9,7 @@ import hushcount.server.read.Catalogues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
+import hushcount.server.read.chart.ChartReader;
 import hushcount.server.read.release.Cadence;
 import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Release;
@@ -62,7 +63,7 @@ class LargeReadTest extends WithStagedNode {
     void aRankingReservesItsRows() {
         IntStream.range(0, 300).forEach(key -> node.counters.play(1000, 0, "x".repeat(1000) + key, "US"));
 
-        Table top = new Listings(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room)
+        Table top = new Listings(Environment.SYSTEM, node.counters, ChartReader.NONE, Catalogue.EMPTY, room)
                 .top(
                         new Releases(Environment.SYSTEM, node.controller, node.controller).latest(),
                         new Selection(null, Map.of(), ""),
