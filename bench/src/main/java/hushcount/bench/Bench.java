@@ -10,7 +10,7 @@ import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.faults.UpgradeBenchmark;
-import hushcount.bench.fleet.DayBenchmark;
+import hushcount.bench.day.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.fleet.RecoveryBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the sample in each release of a span, in order, and again at the end. For one thread. */
-final class Analyst {
+public final class Analyst {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration POLL_PAUSE = Duration.ofMillis(25);
 
@@ -27,14 +27,14 @@ final class Analyst {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Release(long[] values, double stddev) {}
 
-    Analyst(Nodes nodes, Sample sample, Span span) {
+    public Analyst(Nodes nodes, Sample sample, Span span) {
         this.nodes = nodes;
         this.sample = sample;
         this.span = span;
     }
 
     /** Waits until a minute is published. */
-    static void await(Nodes nodes, Instant minute) {
+    public static void await(Nodes nodes, Instant minute) {
         Deadline deadline = Deadline.after(PATIENCE);
         while (!Latest.hasReached(nodes.ask(Latest::ask), minute)) {
             if (deadline.passed()) {
@@ -59,11 +59,11 @@ final class Analyst {
     }
 
     /** Reads the next release, which must be published. */
-    void readNext() {
+    public void readNext() {
         releases.add(read(releases.size()));
     }
 
-    void readAllAgain() {
+    public void readAllAgain() {
         for (int number = 0; number < releases.size(); number++) {
             long[] first = releases.get(number).values;
             long[] again = read(number).values;
@@ -86,7 +86,7 @@ final class Analyst {
                 Math.ceil(10 * rows.required(0).required("stddev").asDouble()) / 10);
     }
 
-    Published published() {
+    public Published published() {
         return new Published(
                 releases.stream()
                         .mapToLong(release ->

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps one producer's {@link Books}, from the verdicts on all that goes through its senders. */
-final class Bookkeeper {
+public final class Bookkeeper {
     /** In place of the key of a resent copy, whose original is the one to enter, or of an event that is entered. */
     private static final long COPY = -1;
 
@@ -36,7 +36,7 @@ final class Bookkeeper {
     private long sent;
     private long counted;
 
-    Bookkeeper(Sample sample, Span span) {
+    public Bookkeeper(Sample sample, Span span) {
         this.sample = sample;
         firstMinute = span.first().getEpochSecond() / 60;
         mainMinute = span.main();
@@ -46,7 +46,7 @@ final class Bookkeeper {
         acknowledged = noCounts();
     }
 
-    Sender around(Sender sender) {
+    public Sender around(Sender sender) {
         return new Sender() {
             private final long[] batchKeys = new long[MOST_EVENTS];
             private final int[] batchListeners = new int[MOST_EVENTS];
@@ -144,7 +144,7 @@ final class Bookkeeper {
         return sent - Arrays.stream(byVerdict).sum() + byVerdict[Verdict.RETRY.code()];
     }
 
-    synchronized Books books() {
+    public synchronized Books books() {
         Map<String, Long> verdicts = new TreeMap<>();
         for (Verdict verdict : Verdict.values()) {
             if (byVerdict[verdict.code()] > 0) {

@@ -12,7 +12,7 @@ import java.util.Map;
  * @param listeners a {@link Distinct} sketch of those events' listeners; {@code keys} likewise
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Books(
+public record Books(
         Map<String, Long> verdicts,
         long unanswered,
         SampleCounts acknowledged,

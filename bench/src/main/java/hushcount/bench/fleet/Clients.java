@@ -12,7 +12,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Connects producers. */
-final class Clients {
+public final class Clients {
     /** Several seconds of the fastest producer's events. */
     private static final int MEMORY_BYTES = 256 << 20;
 
@@ -21,7 +21,7 @@ final class Clients {
     private Clients() {}
 
     /** Each producer asks another node for its routes, and waits for a cluster that is still starting. */
-    static HushcountClient connect(Connection connection, Share share) throws IOException, InterruptedException {
+    public static HushcountClient connect(Connection connection, Share share) throws IOException, InterruptedException {
         List<URI> urls = new ArrayList<>(connection.urls());
         Collections.rotate(urls, -share.part());
         Deadline deadline = Deadline.after(PATIENCE);

@@ -1,20 +1,20 @@
 package hushcount.bench.fleet;
 
 /** A HyperLogLog sketch: counts different numbers across machines, with a standard error of 0.8%. */
-final class Distinct {
+public final class Distinct {
     private static final int INDEX_BITS = 14;
     private static final int REGISTERS = 1 << INDEX_BITS;
 
     private final byte[] registers = new byte[REGISTERS];
 
-    static long mix(long value) {
+    public static long mix(long value) {
         long bits = (value + 1) * 0x9E3779B97F4A7C15L;
         bits = (bits ^ (bits >>> 32)) * 0xBF58476D1CE4E5B9L;
         bits = (bits ^ (bits >>> 29)) * 0x94D049BB133111EBL;
         return bits ^ (bits >>> 32);
     }
 
-    void add(long value) {
+    public void add(long value) {
         long bits = mix(value);
         raise((int) bits & (REGISTERS - 1), (byte) (Long.numberOfLeadingZeros(bits) + 1));
     }

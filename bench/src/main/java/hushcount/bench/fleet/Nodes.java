@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A cluster's nodes over HTTP, of which any may be dead or hang at any time. */
-final class Nodes {
+public final class Nodes {
     private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
     private static final Duration ONE_TRY = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -34,7 +34,7 @@ final class Nodes {
     private volatile int current;
 
     /** Questions go to the node at {@code preferred}, counted round, until it fails. */
-    Nodes(Connection connection, Role role, int preferred) throws IOException {
+    public Nodes(Connection connection, Role role, int preferred) throws IOException {
         HttpClient http = Api.httpClient(connection.ca());
         String token = connection.token(role);
         List<URI> urls = connection.urls();
@@ -67,12 +67,12 @@ final class Nodes {
         }
     }
 
-    static <T> CompletableFuture<T> async(Supplier<T> task) {
+    public static <T> CompletableFuture<T> async(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, THREADS);
     }
 
     /** Of the nodes that answer. */
-    Gauges scrape() {
+    public Gauges scrape() {
         return new Gauges(
                 apis.stream().map(node -> async(() -> tryOnce(node, api -> api.get("/metrics")))).toList().stream()
                         .flatMap(answer -> answer.join().stream())
@@ -81,7 +81,7 @@ final class Nodes {
     }
 
     /** Goes round the nodes until one answers with more than "ask again". */
-    Api.Response ask(Function<Api, Api.Response> question) {
+    public Api.Response ask(Function<Api, Api.Response> question) {
         Deadline deadline = Deadline.after(PATIENCE);
         for (int tries = 1; ; tries++) {
             int index = current;

@@ -11,4 +11,4 @@ import java.util.List;
  * @param reread how many values were read again at the end, of which {@code changed} differed
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Published(long[] headSums, double[] stddevs, List<long[]> checkpoints, long reread, long changed) {}
+public record Published(long[] headSums, double[] stddevs, List<long[]> checkpoints, long reread, long changed) {}

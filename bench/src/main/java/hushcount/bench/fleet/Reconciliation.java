@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Adds up the producers' books, and holds them against what was published. */
-final class Reconciliation {
+public final class Reconciliation {
     private final Span span;
     private final List<Books> books;
     private final Published published;
@@ -23,7 +23,7 @@ final class Reconciliation {
     private long countedWithoutVerdict;
     private double resolution = 1;
 
-    Reconciliation(Span span, int producers, List<Books> books, Published published) {
+    public Reconciliation(Span span, int producers, List<Books> books, Published published) {
         this.span = span;
         this.books = books;
         this.published = published;
@@ -37,7 +37,7 @@ final class Reconciliation {
     }
 
     /** A problem, unless the count is 0. */
-    void note(long count, String what) {
+    public void note(long count, String what) {
         if (count != 0) {
             problems.add(count + " " + what);
         }
@@ -103,7 +103,7 @@ final class Reconciliation {
     }
 
     /** Prints the run's figures with these added, and returns the exit code. */
-    int print(Figures figures) {
+    public int print(Figures figures) {
         addTo(figures);
         figures.print();
         return problems.isEmpty() ? 0 : 1;

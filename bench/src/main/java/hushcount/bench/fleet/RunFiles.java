@@ -15,16 +15,16 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** The small files that a run's machines leave in a folder, as compressed JSON. */
-record RunFiles(Path folder) {
+public record RunFiles(Path folder) {
     private static final String PRODUCER = "producer-";
     private static final String OBSERVER = "observer";
     private static final String ENDING = ".json.gz";
 
-    void writeProducer(Share share, Object summary) throws IOException {
+    public void writeProducer(Share share, Object summary) throws IOException {
         write(PRODUCER + share.part(), summary);
     }
 
-    void writeObserver(Object record) throws IOException {
+    public void writeObserver(Object record) throws IOException {
         write(OBSERVER, record);
     }
 
@@ -36,7 +36,7 @@ record RunFiles(Path folder) {
     }
 
     /** Those in the folder and below it. */
-    <T> List<T> producers(Class<T> type) throws IOException {
+    public <T> List<T> producers(Class<T> type) throws IOException {
         List<T> found = read(PRODUCER, type);
         if (found.isEmpty()) {
             throw new Failure(folder + " holds no producer's file");
@@ -44,7 +44,7 @@ record RunFiles(Path folder) {
         return found;
     }
 
-    <T> T observer(Class<T> type) throws IOException {
+    public <T> T observer(Class<T> type) throws IOException {
         List<T> found = read(OBSERVER, type);
         if (found.size() != 1) {
             throw new Failure(folder + " must hold one " + OBSERVER + ENDING + ", not " + found.size());
@@ -68,7 +68,7 @@ record RunFiles(Path folder) {
     }
 
     /** Refuses files of machines that were given different options. */
-    static void requireOneRun(String observed, Stream<String> produced) {
+    public static void requireOneRun(String observed, Stream<String> produced) {
         produced.filter(other -> !other.equals(observed)).findAny().ifPresent(other -> {
             throw new Failure("the files are of different runs: " + observed + " and " + other);
         });

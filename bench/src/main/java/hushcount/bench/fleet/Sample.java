@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * The keys whose counts are checked. Every machine derives the same ones from the traffic: half are the largest, which
  * noise hides least, and half are spread over the rest. They are numbered from the largest.
  */
-final class Sample {
-    static final int NONE = -1;
+public final class Sample {
+    public static final int NONE = -1;
     /** So many of the largest keys are checked in every release. */
     static final int HEAD = 64;
 
@@ -29,14 +29,14 @@ final class Sample {
     private final short[] table = new short[TABLE_MASK + 1];
     private final List<Key> names;
 
-    record Key(String track, String region) {}
+    public record Key(String track, String region) {}
 
-    Sample(Traffic traffic) {
+    public Sample(Traffic traffic) {
         this(traffic, spread(drawLargestFirst(traffic)));
     }
 
     /** Numbers other keys in the same way: at most 32,767 different ones. */
-    Sample(Traffic traffic, long[] keys) {
+    public Sample(Traffic traffic, long[] keys) {
         this.keys = keys;
         Arrays.fill(table, (short) NONE);
         for (short number = 0; number < keys.length; number++) {
@@ -72,12 +72,12 @@ final class Sample {
                 .toArray();
     }
 
-    static long keyOf(Event event) {
+    public static long keyOf(Event event) {
         return (long) event.track() << REGION_BITS | event.region();
     }
 
     /** The key's number in the sample, or {@link #NONE}. */
-    int numberOf(long key) {
+    public int numberOf(long key) {
         return table[place(key)];
     }
 
@@ -89,7 +89,7 @@ final class Sample {
         return place;
     }
 
-    List<Key> keys() {
+    public List<Key> keys() {
         return names;
     }
 

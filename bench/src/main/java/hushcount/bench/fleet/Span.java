@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param main the release that the run's totals stop at
  */
-record Span(Instant first, int minutes, int main) {
+public record Span(Instant first, int minutes, int main) {
     /** The minutes that hold any of the time from {@code start} until {@code end}. */
     static Span covering(Instant start, Instant end) {
         Instant first = start.truncatedTo(ChronoUnit.MINUTES);
@@ -18,7 +18,7 @@ record Span(Instant first, int minutes, int main) {
         return new Span(first, last + 1, last);
     }
 
-    Instant minute(int number) {
+    public Instant minute(int number) {
         return first.plus(Duration.ofMinutes(number));
     }
 

@@ -1,5 +1,6 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
+import hushcount.bench.fleet.Span;
 import hushcount.cli.generate.Amounts;
 import hushcount.generator.Model;
 import hushcount.generator.Pace;

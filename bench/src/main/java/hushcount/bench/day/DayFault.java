@@ -1,4 +1,4 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
 import hushcount.bench.faults.machine.Firewall;
 import hushcount.cli.api.Deadline;

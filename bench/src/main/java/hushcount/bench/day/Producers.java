@@ -1,4 +1,4 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
 import com.sun.net.httpserver.HttpServer;
 import hushcount.cli.api.Deadline;
@@ -17,17 +17,23 @@ import java.util.function.UnaryOperator;
  * minute and the rate in return. {@link ConductorLink} is the other end.
  */
 final class Producers implements AutoCloseable {
+    /** A run that is stopped ends this long after the open minute began, so that everyone learns of the end before it comes. */
+    private static final int STOPPING_MINUTES = 3;
+
     private final HttpServer server;
     private final Map<Integer, Integer> answeredMinutes = new ConcurrentHashMap<>();
     private volatile int expected = Integer.MAX_VALUE;
     private volatile int minute = -1;
+    private volatile int minutes;
     private volatile double rate;
 
-    Producers(URI address, double firstRate) throws IOException {
+    Producers(URI address, int plannedMinutes, double firstRate) throws IOException {
+        minutes = plannedMinutes;
         rate = firstRate;
         server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 1000);
         serve("/progress", this::noteProgress);
         serve("/rate", this::changeRate);
+        serve("/stop", _ -> stopEarly());
         server.start();
     }
 
@@ -47,12 +53,22 @@ final class Producers implements AutoCloseable {
         String[] numbers = report.split(" ", -1);
         answeredMinutes.put(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[2]));
         expected = Integer.parseInt(numbers[1]);
-        return minute + " " + rate;
+        return minute + " " + minutes + " " + rate;
     }
 
     private String changeRate(String quantity) {
         rate = new Amounts.Quantity().convert(quantity);
         return Math.round(rate) + " events a second\n";
+    }
+
+    private String stopEarly() {
+        minutes = Math.min(minutes, minute + STOPPING_MINUTES);
+        return "the run ends after " + minutes + " minutes\n";
+    }
+
+    /** The run's length, which is less than planned if it was stopped. */
+    int minutes() {
+        return minutes;
     }
 
     /** Events in a real second, from all producers together. */

@@ -1,5 +1,6 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
+import hushcount.bench.fleet.RunFiles;
 import hushcount.bench.Figures;
 import hushcount.cli.api.Failure;
 import hushcount.cli.generate.Amounts;

@@ -1,4 +1,4 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
 import java.util.List;
 

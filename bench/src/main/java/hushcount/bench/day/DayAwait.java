@@ -1,5 +1,6 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
+import hushcount.bench.fleet.Nodes;
 import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;

@@ -1,5 +1,6 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
+import hushcount.bench.fleet.Sample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 

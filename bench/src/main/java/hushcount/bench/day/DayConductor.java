@@ -1,5 +1,10 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
+import hushcount.bench.fleet.Sample;
+import hushcount.bench.fleet.Published;
+import hushcount.bench.fleet.RunFiles;
+import hushcount.bench.fleet.Nodes;
+import hushcount.bench.fleet.Analyst;
 import hushcount.bench.Figures;
 import hushcount.bench.Gauges;
 import hushcount.bench.Latest;
@@ -105,18 +110,23 @@ final class DayConductor implements Callable<Integer> {
         setClock(nodes, load.span().minute(-1));
         Analyst.await(nodes, load.span().minute(-2));
         boolean finished = false;
-        try (Producers producers = new Producers(load.conductor(), rate)) {
+        try (Producers producers = new Producers(load.conductor(), load.span().minutes(), rate)) {
             if (!producers.awaitAnswered(0, PRODUCER_PATIENCE)) {
                 throw new Failure("not every producer has called " + load.conductor());
             }
             beganNanos = System.nanoTime();
             FutureTask<Void> reading = new FutureTask<>(() -> {
-                read(nodes, analyst, polls);
+                read(nodes, producers, analyst, polls);
                 return null;
             });
             Thread.ofPlatform().daemon().start(reading);
             moveClock(nodes, producers, traffic.pace(), reading);
             reading.get();
+            if (producers.minutes() < load.span().minutes()) {
+                analyst.readAllAgain();
+                reached("stopped_s");
+                return 0;
+            }
             awaitArchives(nodes);
             analyst.readAllAgain();
             reached("seconds");
@@ -148,16 +158,16 @@ final class DayConductor implements Callable<Integer> {
             throws InterruptedException, ExecutionException {
         setClock(nodes, load.span().first());
         long began = System.nanoTime();
-        for (int minute = 0; minute < load.span().minutes(); minute++) {
+        for (int minute = 0; minute < producers.minutes(); minute++) {
             producers.open(minute);
             long events = pace.dueBefore(TimeUnit.MINUTES.toNanos(minute + 1))
                     - pace.dueBefore(TimeUnit.MINUTES.toNanos(minute));
             long earliest = began + Math.max(minuteMillis * 1_000_000L, (long) (events * 1e9 / producers.rate()));
-            if (minute == load.span().minutes() - 1) {
+            if (minute == producers.minutes() - 1) {
                 producers.awaitAnswered(minute + 1, PRODUCER_PATIENCE);
             } else {
-                // In a stall the clock slows to a real one's pace, so events turn late about when they would on a real
-                // day.
+                // In a stall the clock slows to a real one's pace.
+                // Events then turn late about when they would on a real day.
                 producers.awaitAnswered(minute - PRODUCER_SLACK, Duration.ofMinutes(1));
             }
             while (!slack.tryAcquire(1, TimeUnit.SECONDS)) {
@@ -177,12 +187,12 @@ final class DayConductor implements Callable<Integer> {
                 .require();
     }
 
-    private void read(Nodes nodes, Analyst analyst, List<Poll> polls) throws InterruptedException {
+    private void read(Nodes nodes, Producers producers, Analyst analyst, List<Poll> polls) throws InterruptedException {
         Histogram lags = new Histogram(2);
         Histogram hourLags = new Histogram(2);
         Histogram hourLookUps = new Histogram(2);
         List<CompletableFuture<Boolean>> scrapes = new ArrayList<>();
-        for (int minute = 0; minute < load.span().minutes(); minute++) {
+        for (int minute = 0; minute < producers.minutes(); minute++) {
             long ended = endedNanos.take();
             Instant time = load.span().minute(minute);
             Analyst.await(nodes, time);
@@ -192,7 +202,7 @@ final class DayConductor implements Callable<Integer> {
             hourLookUps.recordValue((System.nanoTime() - published) / 1_000);
             slack.release();
             // Just before the hour, so that the day's last row still shows its state.
-            if (minute % 60 == 54 || minute == load.span().minutes() - 1) {
+            if (minute % 60 == 54 || minute == producers.minutes() - 1) {
                 ClusterHour.Times times = ClusterHour.Times.of(time, seconds(), hourLags, hourLookUps);
                 scrapes.add(Nodes.async(() -> {
                     ClusterHour hour = ClusterHour.of(times, nodes.scrape());
@@ -209,7 +219,7 @@ final class DayConductor implements Callable<Integer> {
         }
         scrapes.forEach(CompletableFuture::join);
         // Published values never change, so these large look-ups need not disturb the run.
-        polls.forEach(poll -> polled.add(poll.ask(nodes)));
+        polls.subList(0, producers.minutes() / DayLoad.DAY_MINUTES).forEach(poll -> polled.add(poll.ask(nodes)));
         figures.put("lag_p50_s", lags.getValueAtPercentile(50) / 1e3).put("max_lag_s", lags.getMaxValue() / 1e3);
     }
 

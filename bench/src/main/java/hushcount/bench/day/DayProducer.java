@@ -1,6 +1,11 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
-import hushcount.bench.fleet.ConductorLink.Orders;
+import hushcount.bench.fleet.Sample;
+import hushcount.bench.fleet.RunFiles;
+import hushcount.bench.fleet.Clients;
+import hushcount.bench.fleet.Books;
+import hushcount.bench.fleet.Bookkeeper;
+import hushcount.bench.day.ConductorLink.Orders;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.generate.Amounts;
@@ -53,7 +58,7 @@ final class DayProducer implements Callable<Integer> {
     /** Where each batch without verdicts begins, among this producer's events. */
     private final NavigableSet<Long> unanswered = new ConcurrentSkipListSet<>();
 
-    private volatile Orders orders = new Orders(-1, 0);
+    private volatile Orders orders = new Orders(-1, 0, 0);
     private volatile long sent;
     private long mostMinutesBehind;
     private long nextSendNanos = System.nanoTime();
@@ -74,7 +79,7 @@ final class DayProducer implements Callable<Integer> {
                 new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
         RawCounter raw = new RawCounter(Poll.ofDays(traffic, load.days()));
         ConductorLink conductor = new ConductorLink(load.conductor(), share);
-        // The conductor answers once the first day is planned. A client of before would ask for too few fields.
+        // The conductor answers once the first day is planned. A client that connected earlier would ask for too few fields.
         orders = conductor.report(NOT_READY);
         HushcountClient client = Clients.connect(connection, share);
         FutureTask<Void> following = new FutureTask<>(() -> {
@@ -104,7 +109,7 @@ final class DayProducer implements Callable<Integer> {
 
     /** Ends once the conductor knows that every event has its verdict. */
     private void follow(ConductorLink conductor, Pace pace) throws IOException, InterruptedException {
-        for (int answered = 0; answered < load.span().minutes(); Thread.sleep(REPORT_PAUSE)) {
+        for (int answered = 0; answered < orders.minutes(); Thread.sleep(REPORT_PAUSE)) {
             answered = answeredMinutes(pace);
             orders = conductor.report(answered);
         }
@@ -113,7 +118,12 @@ final class DayProducer implements Callable<Integer> {
     private int answeredMinutes(Pace pace) {
         long unsent = sent; // Read first, since a batch is noted as unanswered before it counts as sent.
         long oldest = Objects.requireNonNullElse(unanswered.ceiling(0L), unsent);
-        return oldest == share.countAmong(pace.events()) ? load.span().minutes() : minuteOf(pace, oldest);
+        return oldest == eventsIn(pace, orders.minutes()) ? orders.minutes() : minuteOf(pace, oldest);
+    }
+
+    /** This producer's events in so many of the run's first minutes. */
+    private long eventsIn(Pace pace, int minutes) {
+        return share.countAmong(pace.dueBefore(TimeUnit.MINUTES.toNanos(minutes)));
     }
 
     private int minuteOf(Pace pace, long event) {
@@ -124,13 +134,13 @@ final class DayProducer implements Callable<Integer> {
             throws InterruptedException, ExecutionException {
         Pace pace = traffic.pace();
         Event event = new Event();
-        while (sent < share.countAmong(pace.events())) {
+        while (sent < eventsIn(pace, orders.minutes())) {
             if (following.isDone()) {
                 following.get(); // Throws, since the conductor is gone.
             }
             int minute = orders.minute();
             long first = sent;
-            long due = minute < 0 ? 0 : share.countAmong(pace.dueBefore(TimeUnit.MINUTES.toNanos(minute + 1)));
+            long due = eventsIn(pace, minute + 1);
             if (due <= first) {
                 Thread.sleep(IDLE_PAUSE);
                 continue;

@@ -1,4 +1,4 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
 import hushcount.cli.api.Deadline;
 import hushcount.generator.load.Share;
@@ -24,9 +24,10 @@ final class ConductorLink {
      * What the conductor wants.
      *
      * @param minute the run's minute in which the cluster's clock stands, or -1 before the first
+     * @param minutes the run's length
      * @param rate events in a real second, from all producers together
      */
-    record Orders(int minute, double rate) {}
+    record Orders(int minute, int minutes, double rate) {}
 
     ConductorLink(URI conductor, Share share) {
         progress = conductor.resolve("/progress");
@@ -44,7 +45,7 @@ final class ConductorLink {
             try {
                 String[] numbers =
                         http.send(request, BodyHandlers.ofString()).body().split(" ", -1);
-                return new Orders(Integer.parseInt(numbers[0]), Double.parseDouble(numbers[1]));
+                return new Orders(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), Double.parseDouble(numbers[2]));
             } catch (IOException unreachable) {
                 if (deadline.passed()) {
                     throw unreachable;

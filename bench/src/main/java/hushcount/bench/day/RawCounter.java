@@ -1,5 +1,6 @@
-package hushcount.bench.fleet;
+package hushcount.bench.day;
 
+import hushcount.bench.fleet.Sample;
 import hushcount.generator.Event;
 import hushcount.generator.load.Sender;
 import hushcount.wire.Verdicts;
