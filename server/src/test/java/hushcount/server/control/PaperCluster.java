@@ -83,8 +83,14 @@ public final class PaperCluster {
     public final Set<String> crowded = new HashSet<>();
     public final Set<String> withoutSharedFiles = new HashSet<>();
 
-    /** For each node named, the memory that its counters leave. The others have plenty. */
+    /** For each node named, the memory that its tables may take. The others have plenty. */
     public final Map<String, Long> spareMemory = new HashMap<>();
+
+    /** For each node named, how many times as much it has of cores, memory and disk. */
+    public final Map<String, Integer> sizes = new HashMap<>();
+
+    /** What each counter copy takes of that memory. */
+    public long counterCopyBytes;
 
     /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
     public final Map<String, Long> diskLimits = new HashMap<>();
@@ -190,7 +196,17 @@ public final class PaperCluster {
         for (NodeAddress address : topology.roster().nodes()) {
             String node = address.id();
             if (!down.contains(node)) {
-                NodeMemory memory = new NodeMemory(MEMORY_BYTES, spareMemory.getOrDefault(node, 100 * SHARD_BYTES), 0);
+                long counterBytes = counterCopyBytes == 0
+                        ? 0
+                        : counterCopyBytes
+                                * topology.counters().stream()
+                                        .filter(placement -> placement.heldBy(node))
+                                        .count();
+                int size = sizes.getOrDefault(node, 1);
+                NodeMemory memory = new NodeMemory(
+                        size * MEMORY_BYTES,
+                        spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes,
+                        counterBytes);
                 nodeReports.hear(
                         new NodeReport(
                                 node,
@@ -199,6 +215,7 @@ public final class PaperCluster {
                                 fullDisks.contains(node),
                                 failedDisks.contains(node),
                                 ClockOffset.NONE,
+                                new NodeReport.Machine(size, size * (32L << 30)),
                                 memory,
                                 crowded.contains(node)
                                         ? Space.NONE

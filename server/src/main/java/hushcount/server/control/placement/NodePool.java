@@ -17,6 +17,7 @@ public final class NodePool {
     private final List<NodeAddress> usable;
     private final List<NodeAddress> forShards;
     private final Cells cells;
+    private final NodeSizes sizes;
     private final int staying;
     private final RoomForecast forecast;
 
@@ -36,6 +37,9 @@ public final class NodePool {
                 .toList();
         forShards = roster.withoutSpared(usable);
         cells = Cells.of(roster);
+        sizes = new NodeSizes(forShards.stream()
+                .flatMap(node -> nodeReports.report(node.id()).stream())
+                .toList());
         staying = roster.nodes().size() - state.policy().draining().size();
     }
 
@@ -55,6 +59,10 @@ public final class NodePool {
         return forShards;
     }
 
+    NodeSizes sizes() {
+        return sizes;
+    }
+
     Cells cells() {
         return cells;
     }
@@ -70,13 +78,14 @@ public final class NodePool {
     }
 
     Mover mover(Throttle throttle) {
-        return new Mover(forShards, cells, nodeReports, forecast, this::isUnwanted, copies(), throttle);
+        return new Mover(forShards, cells, sizes, nodeReports, forecast, this::isUnwanted, copies(), throttle);
     }
 
     Mover controllerMover(Throttle throttle) {
         return new Mover(
                 usable,
                 Cells.single(state.topology().roster().nodes()),
+                NodeSizes.EQUAL,
                 nodeReports,
                 forecast,
                 this::isLeaving,
