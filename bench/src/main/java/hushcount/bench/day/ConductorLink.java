@@ -45,7 +45,8 @@ final class ConductorLink {
             try {
                 String[] numbers =
                         http.send(request, BodyHandlers.ofString()).body().split(" ", -1);
-                return new Orders(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), Double.parseDouble(numbers[2]));
+                return new Orders(
+                        Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), Double.parseDouble(numbers[2]));
             } catch (IOException unreachable) {
                 if (deadline.passed()) {
                     throw unreachable;

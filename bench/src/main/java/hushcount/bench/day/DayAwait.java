@@ -1,7 +1,7 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.Nodes;
 import hushcount.bench.Latest;
+import hushcount.bench.fleet.Nodes;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;

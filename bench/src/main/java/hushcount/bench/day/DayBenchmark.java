@@ -1,7 +1,7 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.RunFiles;
 import hushcount.bench.Figures;
+import hushcount.bench.fleet.RunFiles;
 import hushcount.cli.api.Failure;
 import hushcount.cli.generate.Amounts;
 import hushcount.cli.local.LocalCluster;

@@ -1,13 +1,13 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.Sample;
-import hushcount.bench.fleet.Published;
-import hushcount.bench.fleet.RunFiles;
-import hushcount.bench.fleet.Nodes;
-import hushcount.bench.fleet.Analyst;
 import hushcount.bench.Figures;
 import hushcount.bench.Gauges;
 import hushcount.bench.Latest;
+import hushcount.bench.fleet.Analyst;
+import hushcount.bench.fleet.Nodes;
+import hushcount.bench.fleet.Published;
+import hushcount.bench.fleet.RunFiles;
+import hushcount.bench.fleet.Sample;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Connection;

@@ -1,11 +1,11 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.Sample;
-import hushcount.bench.fleet.RunFiles;
-import hushcount.bench.fleet.Clients;
-import hushcount.bench.fleet.Books;
-import hushcount.bench.fleet.Bookkeeper;
 import hushcount.bench.day.ConductorLink.Orders;
+import hushcount.bench.fleet.Bookkeeper;
+import hushcount.bench.fleet.Books;
+import hushcount.bench.fleet.Clients;
+import hushcount.bench.fleet.RunFiles;
+import hushcount.bench.fleet.Sample;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.generate.Amounts;
@@ -79,7 +79,8 @@ final class DayProducer implements Callable<Integer> {
                 new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
         RawCounter raw = new RawCounter(Poll.ofDays(traffic, load.days()));
         ConductorLink conductor = new ConductorLink(load.conductor(), share);
-        // The conductor answers once the first day is planned. A client that connected earlier would ask for too few fields.
+        // The conductor answers once the first day is planned. A client that connected earlier would ask for too few
+        // fields.
         orders = conductor.report(NOT_READY);
         HushcountClient client = Clients.connect(connection, share);
         FutureTask<Void> following = new FutureTask<>(() -> {

@@ -1,12 +1,12 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.RunFiles;
-import hushcount.bench.fleet.Reconciliation;
-import hushcount.bench.fleet.Books;
 import hushcount.bench.Figures;
 import hushcount.bench.day.ClusterHour.Times;
 import hushcount.bench.day.DayConductor.Conducted;
 import hushcount.bench.day.DayProducer.Summary;
+import hushcount.bench.fleet.Books;
+import hushcount.bench.fleet.Reconciliation;
+import hushcount.bench.fleet.RunFiles;
 import hushcount.cli.api.Table;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.Sample;
 import hushcount.bench.fleet.Distinct;
 import hushcount.bench.fleet.Nodes;
+import hushcount.bench.fleet.Sample;
 import hushcount.generator.Event;
 import hushcount.generator.Traffic;
 import java.time.Duration;

@@ -67,7 +67,8 @@ class ProducersTest {
             HttpRequest request = HttpRequest.newBuilder(address.resolve(path))
                     .POST(BodyPublishers.ofString(body))
                     .build();
-            assertThat(http.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+            assertThat(http.send(request, BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(200);
         }
     }
 }

@@ -1,9 +1,9 @@
 package hushcount.bench.day;
 
-import hushcount.bench.fleet.Sample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.bench.fleet.Sample;
 import hushcount.generator.Event;
 import hushcount.generator.Model;
 import hushcount.generator.Pace;
