@@ -717,8 +717,14 @@ components:
           description: Whether keys that were public before the day, such as the day before's, are listed below the thresholds and the floor.
           type: boolean
         preferred_keys:
-          description: Whether the last 30% of each listener's points are kept for the day before's largest keys and for new releases.
+          description: Whether the last 30% of each listener's points were kept for the day before's largest keys. Only a day that 3.0.0 planned can say so.
           type: boolean
+        known_key_stddevs:
+          description: The standard deviations from which a known main key is listed, if it was not listed the day before and is no new release. Only days that 4.0.0 or later planned with known keys have it.
+          type: number
+        mean_price:
+          description: Over 1 on a day with prices by key, whose points were multiplied by it. The noise and thresholds here are those of a key of price 1, and each row has its own `stddev`.
+          type: number
         paced: {description: "Whether heavy listeners are thinned, so that their points last until midnight.", type: boolean}
         caps_may_rise: {description: Whether the caps can rise within this day., type: boolean}
         rises:

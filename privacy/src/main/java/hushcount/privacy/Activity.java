@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
  *
  * @param listeners by level
  * @param stddev of the noise in each
+ * @param meanPrice of the day's {@link Prices}. The levels count priced points, but the methods take and give demands as they would be without prices.
  */
-public record Activity(List<Long> listeners, double stddev) {
+public record Activity(List<Long> listeners, double stddev, double meanPrice) {
     /** The key index of the levels, after all the tallies'. */
     public static final int KEY_INDEX = Tallies.indexOf(Tallies.ALL_COUNTED, Parameters.MAX_KEYS);
 
@@ -52,9 +53,16 @@ public record Activity(List<Long> listeners, double stddev) {
         Require.that(listeners.size() == LEVELS, "activity needs a number for each level");
     }
 
+    public Activity(List<Long> listeners, double stddev) {
+        this(listeners, stddev, 1);
+    }
+
     /** From the published values of {@link #keys} at {@link #MINUTE}. */
     public static Activity published(Calibration calibration, List<Long> values) {
-        return new Activity(values, calibration.stddev(KEY_INDEX, MINUTE));
+        return new Activity(
+                values,
+                calibration.stddev(KEY_INDEX, MINUTE),
+                calibration.parameters().caps().meanPrice());
     }
 
     /** Listeners who are as uneven as real ones, with this mean of events. */
@@ -127,7 +135,8 @@ public record Activity(List<Long> listeners, double stddev) {
     }
 
     /** About how many asked for at least this much. It never rises with the demand, whatever the noise. */
-    double askingFor(double demand) {
+    double askingFor(double unpriced) {
+        double demand = unpriced * meanPrice;
         double atLevel = Math.max(0, everyone());
         for (int level = 1; level < LEVELS; level++) {
             double atNext = Math.clamp((double) listeners.get(level), 0, atLevel);

@@ -108,7 +108,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                 - (caps.selfSet() ? Activity.SHARE : 0)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
-            Caps own = key.caps().beside(caps);
+            Caps own = key.equals(keys.getFirst()) ? caps : key.caps().beside(caps);
             int points = own.points();
             int releases =
                     key.standsAlone() ? Timetable.of(key.rule().publishing()).leaves() : Tree.MINUTES;

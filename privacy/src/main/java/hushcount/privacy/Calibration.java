@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param anchorZ the same for the minutes that end a span of 32
  * @param scales the noise that a single release would have: for each of the parameters' keys, then as in {@link Budget}
  * @param floors for each of the parameters' keys, the least exact count at which it can be listed
- * @param preferredKeys null on a day that treats all keys alike
+ * @param preferredKeys null unless the day was planned by 3.0.0 with them
+ * @param prices the SHA-256 of the file of the day's {@link Prices}; null if it has none
  * @param rises of the caps so far. They alone are added during the day, and change nothing about earlier minutes.
  */
 public record Calibration(
@@ -25,6 +26,7 @@ public record Calibration(
         List<Double> scales,
         List<Long> floors,
         @Nullable PreferredKeys preferredKeys,
+        @Nullable String prices,
         List<Rise> rises) {
     private static final double HUNTED_KEYS = 0x1p48;
 
@@ -52,7 +54,8 @@ public record Calibration(
         floors.forEach(floor -> Require.range("a floor", floor, 1, Long.MAX_VALUE));
         Require.range("z", z, 1, 40);
         Require.range("anchorZ", anchorZ, 1, 40);
-        Require.that(preferredKeys == null || PreferredKeys.suit(parameters.caps()), "these caps prefer no keys");
+        Require.that(preferredKeys == null || parameters.caps().prefersKnownKeys(), "these caps prefer no keys");
+        Require.that(prices == null || parameters.caps().canHavePrices(), "these caps cannot have prices");
         // Stored formats 1 to 3 have none.
         rises = List.copyOf(Objects.requireNonNullElse(rises, List.of()));
         Rise.requireRising(rises);
@@ -68,7 +71,7 @@ public record Calibration(
             double anchorZ,
             List<Double> scales,
             List<Long> floors) {
-        this(parameters, levelShares, z, anchorZ, scales, floors, null, List.of());
+        this(parameters, levelShares, z, anchorZ, scales, floors, null, null, List.of());
     }
 
     public static Calibration of(Parameters parameters, RuleVersions versions) {
@@ -98,21 +101,13 @@ public record Calibration(
                         .toList());
     }
 
-    /** The same with these keys preferred, if its caps suit that. */
-    public Calibration preferring(@Nullable PreferredKeys keys) {
-        return new Calibration(
-                parameters,
-                levelShares,
-                z,
-                anchorZ,
-                scales,
-                floors,
-                PreferredKeys.suit(parameters.caps()) ? keys : null,
-                rises);
+    /** Takes the SHA-256 of a table of {@link Prices}, or null for none. */
+    public Calibration withPrices(@Nullable String file) {
+        return new Calibration(parameters, levelShares, z, anchorZ, scales, floors, preferredKeys, file, rises);
     }
 
     public Calibration withRises(List<Rise> newRises) {
-        return new Calibration(parameters, levelShares, z, anchorZ, scales, floors, preferredKeys, newRises);
+        return new Calibration(parameters, levelShares, z, anchorZ, scales, floors, preferredKeys, prices, newRises);
     }
 
     /** The rises at which a key gets a new tree: all of them, unless it has points of its own or measures activity or delays. */
@@ -153,7 +148,7 @@ public record Calibration(
             }
         }
         Parameters risen = parameters.risen(Rise.factorOf(rises, period));
-        return new Calibration(risen, levelShares, z, anchorZ, summed, floors, preferredKeys, List.of());
+        return new Calibration(risen, levelShares, z, anchorZ, summed, floors, preferredKeys, prices, List.of());
     }
 
     /** Tells which main keys are preferred. Making one decodes the filter. */
@@ -183,7 +178,7 @@ public record Calibration(
         return parameters.versions();
     }
 
-    /** The standard deviation of a key's noise. For the watch list it is the most that any key has in any minute. */
+    /** The standard deviation of a key's noise, at a price of 1. For the watch list it is the most that any key has in any minute. */
     public double stddev(int keyIndex, int minute) {
         Objects.checkIndex(minute, Tree.MINUTES);
         Publishing publishing = publishing(keyIndex);
@@ -227,6 +222,11 @@ public record Calibration(
 
     /** The least published count at which a key, not a tally, becomes listed. */
     public long threshold(int keyIndex, int minute) {
+        return threshold(keyIndex, 0, minute);
+    }
+
+    /** The same for a key with this step among the {@link Prices}. */
+    public long threshold(int keyIndex, int priceStep, int minute) {
         double deviations = (minute + 1) % Tree.ANCHOR_SPAN == 0 ? anchorZ : z;
         if (parameters.capsOf(keyIndex).largestRise() > 1 && parameters.lookups() == Lookups.ANY) {
             // This divides the normal tail by at least the number of choices.
@@ -238,7 +238,7 @@ public record Calibration(
         return floors.get(keyIndex)
                 + mostOnOneKey(keyIndex, minute)
                 + rounding
-                + (long) Math.ceil(deviations * stddev(keyIndex, minute));
+                + (long) Math.ceil(deviations * stddev(keyIndex, minute) * Prices.noiseFactor(priceStep));
     }
 
     /** The same for one of the {@link KnownKeys}, in a minute in which they are tested. */

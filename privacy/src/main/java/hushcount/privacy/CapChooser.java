@@ -29,7 +29,7 @@ public final class CapChooser {
     private static final double MOST_EPSILON_FOR_RISES = 0.01;
 
     private static final int LEAST_POINTS = 48;
-    private static final int MOST_POINTS = 64_000;
+    static final int MOST_POINTS = 64_000;
 
     /** The points rise until they refuse this share of the demand. With {@code per_key}, that is about 30% of events. */
     private static final double REFUSED_FOR_ESTIMATES = 0.15;
@@ -39,9 +39,6 @@ public final class CapChooser {
      * costs estimates 4%. Larger caps would pay for it in memory as well.
      */
     private static final double REFUSED_FOR_COUNTS = 0.05;
-
-    /** The same where {@link PreferredKeys} bear less of the refusals. */
-    private static final double REFUSED_WITH_PREFERRED_KEYS = 0.1;
 
     /** They fall less far, and allow for all of a level's listeners being at its top: a count that was right should stay so. */
     private static final double REFUSED_WHEN_FALLING = 0.1;
@@ -110,7 +107,9 @@ public final class CapChooser {
     /** The settings with the day's caps. Fixed caps stay as they are. */
     public static Parameters choose(Parameters settings, @Nullable Yesterday yesterday, Memory memory) {
         SelfSetting given = settings.caps().selfSetting();
-        return given == null ? settings : new CapChooser(settings, given, memory).choose(yesterday);
+        return given == null
+                ? settings
+                : new CapChooser(settings, given.withoutPreferences(), memory).choose(yesterday);
     }
 
     /** The same for a cluster's first day, if it has ample memory. */
@@ -142,7 +141,7 @@ public final class CapChooser {
 
     /** A day of self-set caps with at least as many points as could have been chosen for it. */
     private static Parameters withMostPoints(Parameters day) {
-        Parameters most = day.withCaps(day.caps().withoutRises());
+        Parameters most = day.withCaps(day.caps().withoutRises().unpriced());
         for (int step = Integer.highestOneBit(MOST_POINTS); step > 0; step /= 2) {
             Caps caps = most.caps();
             int points = Math.clamp(MOST_POINTS, caps.points(), caps.points() + step);
@@ -163,7 +162,7 @@ public final class CapChooser {
         if (yesterday == null) {
             return mayRise(within(FIRST_POINTS, null));
         }
-        int points = yesterday.caps.points() * Rise.factorAt(yesterday.rises, Activity.MINUTE);
+        int points = yesterday.caps.unpriced().points() * Rise.factorAt(yesterday.rises, Activity.MINUTE);
         boolean wasUnmeasured = yesterday.caps.largestRise() > 1;
         Activity activity = yesterday.activity;
         if (activity == null
@@ -214,10 +213,10 @@ public final class CapChooser {
     }
 
     private double leastPointsFor(Activity activity) {
-        double forCounts = given.prefersKnownKeys() ? REFUSED_WITH_PREFERRED_KEYS : REFUSED_FOR_COUNTS;
+
         return Math.max(
                 pointsFor(activity, REFUSED_FOR_ESTIMATES),
-                Math.min(pointsFor(activity, forCounts), Caps.MOST_EXACT_POINTS));
+                Math.min(pointsFor(activity, REFUSED_FOR_COUNTS), Caps.MOST_EXACT_POINTS));
     }
 
     private static double pointsFor(Activity activity, double refusedShare) {
@@ -245,6 +244,10 @@ public final class CapChooser {
         int points =
                 BigDecimal.valueOf(Math.round(wanted)).round(new MathContext(2)).intValue();
         return new Caps(
-                points, given.perKeyFor(points), 0, settings.caps().repeats(), given.with(new Fitting(false, 1)));
+                points,
+                given.perKeyFor(points, settings.caps().repeats()),
+                0,
+                settings.caps().repeats(),
+                given.with(new Fitting(false, 1)));
     }
 }

@@ -27,7 +27,7 @@ public record Caps(
     public static final int MAX_PER_HOUR = 2_047;
 
     /** The settings of self-set caps. {@link CapChooser} gives each day its own points; these complete fixed caps that name none. */
-    public static final Caps DEFAULT = new Caps(120, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS);
+    public static final Caps DEFAULT = new Caps(120, 4, 0, Repeats.EXACT, SelfSetting.WITHOUT_HINTS);
 
     public Caps {
         Objects.requireNonNull(repeats, "caps.repeats");
@@ -57,13 +57,13 @@ public record Caps(
      */
     public static Caps withDefaults(
             @Nullable Integer points, @Nullable Integer perKey, @Nullable Integer perHour, @Nullable Repeats repeats) {
-        boolean squared = perKey != null && (points != null || perKey > MAX_PER_KEY_SPACED);
+        boolean squared = perKey != null && (points != null || perKey > MAX_PER_KEY_EXACT);
         return new Caps(
                 Objects.requireNonNullElse(points, DEFAULT.points),
                 Objects.requireNonNullElse(perKey, DEFAULT.perKey),
                 Objects.requireNonNullElse(perHour, DEFAULT.perHour),
                 Objects.requireNonNullElse(repeats, squared ? Repeats.SQUARED : DEFAULT.repeats),
-                points == null && perHour == null ? new SelfSetting(perKey, null, null, false) : null);
+                points == null && perHour == null ? new SelfSetting(perKey, null, null, true) : null);
     }
 
     static int maxPerKey(Repeats repeats) {
@@ -87,22 +87,56 @@ public record Caps(
                 perKey,
                 perHour,
                 repeats,
-                new SelfSetting(selfSetting.perKey(), events, listeners, selfSetting.prefersKnownKeys()));
+                new SelfSetting(selfSetting.perKey(), events, listeners, selfSetting.allowsPrices()));
     }
 
-    /** With {@code caps.prefer_known_keys} turned on. */
-    public Caps preferringKnownKeys() {
-        if (selfSetting == null) {
-            throw new IllegalArgumentException(
-                    "caps.prefer_known_keys is for caps that set themselves: leave out caps.points and caps.per_hour");
+    /** With {@code caps.prices} turned off. Fixed caps never have prices. */
+    public Caps forbiddingPrices() {
+        return selfSetting == null
+                ? this
+                : new Caps(
+                        points,
+                        perKey,
+                        perHour,
+                        repeats,
+                        new SelfSetting(
+                                selfSetting.perKey(),
+                                selfSetting.expectedEvents(),
+                                selfSetting.expectedListeners(),
+                                false,
+                                false,
+                                selfSetting.fitting()));
+    }
+
+    /** Whether a day with these caps can have {@link Prices}. */
+    boolean canHavePrices() {
+        return selfSetting != null && selfSetting.allowsPrices() && repeats == Repeats.EXACT && largestRise() == 1;
+    }
+
+    /** With the points that pay for {@link Prices} of this mean. */
+    public Caps priced(double meanPrice) {
+        if (meanPrice == meanPrice()) {
+            return this;
         }
+        Require.that(canHavePrices(), "these caps cannot have prices");
+        int priced = (int) Math.round(points * meanPrice / meanPrice());
         return new Caps(
-                points,
+                priced,
                 perKey,
-                perHour,
+                0,
                 repeats,
-                new SelfSetting(
-                        selfSetting.perKey(), selfSetting.expectedEvents(), selfSetting.expectedListeners(), true));
+                Objects.requireNonNull(selfSetting).with(new Fitting(paced(), 1, meanPrice)));
+    }
+
+    /** As they were chosen before the prices were. Rollups and the next day's caps start from these. */
+    public Caps unpriced() {
+        return priced(1);
+    }
+
+    public double meanPrice() {
+        return selfSetting == null || selfSetting.fitting() == null
+                ? 1
+                : selfSetting.fitting().meanPrice();
     }
 
     public boolean prefersKnownKeys() {
@@ -142,7 +176,7 @@ public record Caps(
         SelfSetting setting = Objects.requireNonNull(selfSetting);
         return new Caps(
                 points * factor,
-                Math.max(perKey, setting.perKeyFor(points * factor)),
+                Math.max(perKey, setting.perKeyFor(points * factor, repeats)),
                 0,
                 repeats,
                 setting.with(new Fitting(false, 1)));

@@ -21,7 +21,7 @@ public final class Charges {
     public static final int PRICE_STEPS = 64;
 
     private static final long[] PRICES = IntStream.range(0, PRICE_STEPS)
-            .mapToLong(step -> (long) Math.ceil(KeySpec.UNITS * StrictMath.pow(2, step / 4.0)))
+            .mapToLong(step -> (long) Math.ceil(KeySpec.UNITS * Prices.priceOf(step)))
             .toArray();
 
     /** By the number of levels from where two times part down to the leaves. */

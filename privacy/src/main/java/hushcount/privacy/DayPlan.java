@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param knownKeys the hash of the file of its {@link KnownKeys}; null if it has none
  * @param salted whether salts enter its noise; stored formats 1 and 2 do not say, and have none
  * @param catalogue the hash of the catalogue's file that is frozen with the day; null if its keys need none
+ * @param listingLadder by which the main key's known keys got their thresholds. It is only reported; null if it was not recorded.
  */
 public record DayPlan(
         int day,
@@ -20,7 +21,8 @@ public record DayPlan(
         DaySecret secret,
         @Nullable String knownKeys,
         @Nullable Boolean salted,
-        @Nullable String catalogue) {
+        @Nullable String catalogue,
+        @Nullable ListingLadder listingLadder) {
     private static final byte FINGERPRINT_DOMAIN = 'F';
 
     public DayPlan(int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys) {
@@ -29,7 +31,7 @@ public record DayPlan(
 
     public DayPlan(
             int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys, @Nullable Boolean salted) {
-        this(day, calibration, secret, knownKeys, salted, null);
+        this(day, calibration, secret, knownKeys, salted, null, null);
     }
 
     public DayPlan(int day, Calibration calibration, DaySecret secret) {
@@ -37,7 +39,7 @@ public record DayPlan(
     }
 
     public DayPlan withRises(List<Rise> rises) {
-        return new DayPlan(day, calibration.withRises(rises), secret, knownKeys, salted, catalogue);
+        return new DayPlan(day, calibration.withRises(rises), secret, knownKeys, salted, catalogue, listingLadder);
     }
 
     /** As it was before the day began. */
@@ -46,7 +48,11 @@ public record DayPlan(
     }
 
     public DayPlan withCatalogue(@Nullable String file) {
-        return new DayPlan(day, calibration, secret, knownKeys, salted, file);
+        return new DayPlan(day, calibration, secret, knownKeys, salted, file, listingLadder);
+    }
+
+    public DayPlan withListingLadder(@Nullable ListingLadder ladder) {
+        return new DayPlan(day, calibration, secret, knownKeys, salted, catalogue, ladder);
     }
 
     public boolean hasSalts() {
@@ -107,6 +113,9 @@ public record DayPlan(
         PreferredKeys preferred = calibration.preferredKeys();
         if (preferred != null) {
             names.append(" preferred ").append(preferred.bits());
+        }
+        if (calibration.prices() != null) {
+            names.append(" prices ").append(calibration.prices());
         }
         names.append(hasSalts() ? " salted" : "");
         Mac mac = secret.mac();

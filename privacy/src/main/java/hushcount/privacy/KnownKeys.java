@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a day's known keys: those whose names are public before it starts. Naming one betrays no listener, so it is
@@ -28,8 +26,9 @@ public final class KnownKeys {
     /** For the listed rows of the main key and all rollups together: a full set of two fields and 100 characters. */
     static final long MOST_ROW_BYTES = (long) MOST_IN_SET * heapBytesOfRow(2, 100);
 
-    /** The rows, and the two lists of a catalogue's items that {@link #choose} takes. */
-    public static final long MOST_HEAP_BYTES = MOST_ROW_BYTES + 2 * (48L * MOST_IN_SET + 2L * MOST_CHARACTERS_IN_SET);
+    /** The rows, the two lists of a catalogue's items that {@link #choose} takes, and the keys for the prices while their array grows. */
+    public static final long MOST_HEAP_BYTES =
+            MOST_ROW_BYTES + 2 * (48L * MOST_IN_SET + 2L * MOST_CHARACTERS_IN_SET) + 12L * PriceChooser.MOST_KEYS;
 
     /** Noise alone passes this at one of a day's minutes for fewer than one key in 500 million. */
     private static final double CONFIRMING_THRESHOLD = 7;
@@ -39,6 +38,9 @@ public final class KnownKeys {
 
     /** Listed items in listed markets are nearly all tiny beyond this many for each listed key. */
     private static final int CROSSINGS_PER_ROW = 8;
+
+    /** What self-set caps aim for. */
+    private static final double USUAL_REFUSED_SHARE = 0.15;
 
     private static final int TESTS = Tree.MINUTES / Tree.ANCHOR_SPAN;
 
@@ -64,7 +66,10 @@ public final class KnownKeys {
     private final List<PriorityQueue<Row>> rows;
 
     private final long[] rowBytes = new long[Parameters.MAX_KEYS];
+    private final PriceChooser priceChooser = new PriceChooser();
+    private PriceChooser.Choice prices = PriceChooser.Choice.NONE;
     private ListingLadder mainLadder = ListingLadder.USUAL;
+    private double refusedShare = USUAL_REFUSED_SHARE;
 
     public KnownKeys(Parameters parameters, String itemField) {
         Require.that(canList(parameters), "these settings have no known keys");
@@ -106,10 +111,12 @@ public final class KnownKeys {
             if (fieldsOf(keyIndex).equals(fields)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                Row row = new Row(
-                        KeyCodec.decode(key),
-                        count,
-                        count / before.scale(index, Rise.periodAt(before.risesOf(index), Activity.MINUTE)));
+                double unpricedScale = before.scale(index, Rise.periodAt(before.risesOf(index), Activity.MINUTE))
+                        / Math.sqrt(before.parameters().capsOf(index).meanPrice());
+                Row row = new Row(KeyCodec.decode(key), count, count / unpricedScale);
+                if (keyIndex == 0 && index == 0) {
+                    priceChooser.add(key, count);
+                }
                 kept.add(row);
                 rowBytes[keyIndex] += row.heapBytes();
                 if (kept.size() > MOST_IN_SET) {
@@ -126,12 +133,26 @@ public final class KnownKeys {
 
     /** Takes the share of the day before's events that its published tallies show as refused. It foretells today's if the caps are the same. */
     public void addRefusedShare(Calibration before, double refused) {
-        Caps earlier = before.parameters().caps();
+        Caps earlier = before.parameters().caps().unpriced();
         if (earlier.fixed().equals(parameters.caps().fixed())
                 && !earlier.prefersKnownKeys()
                 && before.parameters().keys().getFirst().fields().equals(fieldsOf(0))) {
             mainLadder = ListingLadder.forRefusedShare(refused);
+            refusedShare = refused;
         }
+    }
+
+    /**
+     * Solves for the day's {@link Prices} from the rows and the refused share. Call it before {@link #choose}, since a key's threshold
+     * follows from its noise.
+     *
+     * @param countedEvents all of the day before's, as its published tallies show them
+     */
+    public PriceChooser.Choice choosePrices(double countedEvents) {
+        if (parameters.caps().canHavePrices()) {
+            prices = priceChooser.choose(parameters, countedEvents, mainLadder, refusedShare);
+        }
+        return prices;
     }
 
     /** With its places in the maps of items and markets. */
@@ -154,7 +175,12 @@ public final class KnownKeys {
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             ListingLadder ladder = ladderOf(keyIndex);
             for (Row row : rows.get(keyIndex)) {
-                sink.key(KeyCodec.encode(keyIndex, row.values), ladder.thresholdAfter(row.scales));
+                byte[] key = KeyCodec.encode(keyIndex, row.values);
+                double ofUnpricedNoise = keyIndex == 0
+                        ? Math.sqrt(prices.meanPrice())
+                                * Prices.noiseFactor(prices.prices().stepOf(key))
+                        : 1;
+                sink.key(key, ladder.thresholdAfter(row.scales / ofUnpricedNoise));
             }
             if (fieldsOf(keyIndex).contains(itemField)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
@@ -167,25 +193,6 @@ public final class KnownKeys {
                 inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), ladder.thresholdWithoutPast(), sink);
             }
         }
-    }
-
-    /**
-     * Yesterday's largest main keys, and the releases in the largest markets, which get at most a quarter of the room. Null if
-     * the settings prefer no keys, or there are none.
-     */
-    public @Nullable PreferredKeys preferred(List<String> releases) {
-        if (!parameters.caps().prefersKnownKeys()) {
-            return null;
-        }
-        Stream<byte[]> newest = listedMarkets(0).stream()
-                .flatMap(market -> releases.stream().map(item -> encode(0, item, market.value)))
-                .limit(PreferredKeys.MOST / 4);
-        Stream<byte[]> largest = rows.getFirst().stream()
-                .sorted(Comparator.comparingLong(Row::count).reversed())
-                .map(row -> KeyCodec.encode(0, row.values));
-        List<byte[]> keys =
-                Stream.concat(newest, largest).limit(PreferredKeys.MOST).toList();
-        return keys.isEmpty() ? null : PreferredKeys.of(keys);
     }
 
     /** Only the main key's follows its refused share. */

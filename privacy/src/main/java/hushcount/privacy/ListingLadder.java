@@ -86,6 +86,16 @@ public record ListingLadder(double height) {
         return right / rows;
     }
 
+    /** The share of the day in which a key that grows evenly to so many noise scales is listed and within 10%. */
+    double usefulShare(double scales, double refused) {
+        double listedAt = NOISE_AT_TESTS * thresholdAfter(scales);
+        double right = 0;
+        for (int time = 0; time < STEPS && scales > listedAt; time++) {
+            right += chanceOfRight(listedAt + (scales - listedAt) * (time + 0.5) / STEPS, refused);
+        }
+        return (1 - listedAt / scales) * right / STEPS;
+    }
+
     /** In standard deviations: the key that reaches its threshold just as the day ends. */
     private double smallestListed() {
         return Normal.least(LOWEST_THRESHOLD, HIGHEST_THRESHOLD, size -> size >= thresholdAfter(NOISE_AT_TESTS * size));

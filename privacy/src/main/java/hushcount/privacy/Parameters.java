@@ -64,9 +64,7 @@ public record Parameters(
         Require.that(
                 !caps.selfSet() || versions.capsCanSetThemselves(),
                 "caps cannot set themselves under the first cap rule");
-        Require.that(
-                !caps.prefersKnownKeys() || (keys.size() == 1 && lookups == Lookups.ANY),
-                "caps.prefer_known_keys cannot go with rollups, whose estimates it would bias, or with privacy.lookups = \"listed\", which has no known keys");
+
         var _ = Budget.of(epsilon, delta, caps, keys, estimation, versions); // Refuses what cannot be calibrated.
     }
 
@@ -128,6 +126,11 @@ public record Parameters(
     /** With the caps that hold after a {@link Rise} by this factor. */
     public Parameters risen(int factor) {
         return factor == 1 ? this : withCaps(caps.risen(factor));
+    }
+
+    /** With the points that pay for {@link Prices} of this mean. */
+    public Parameters priced(double meanPrice) {
+        return withCaps(caps.priced(meanPrice));
     }
 
     /** Empty if the budget is too small for these caps. */

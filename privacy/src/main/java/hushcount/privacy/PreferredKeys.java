@@ -1,12 +1,12 @@
 package hushcount.privacy;
 
 import java.util.Base64;
-import java.util.Collection;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * The main keys for which a day keeps back the last of each listener's points: yesterday's largest, and new releases. Most
- * events fall on keys too small to read, so those bear the caps, and the day needs fewer points and less noise.
+ * The main keys for which a day keeps back the last of each listener's points. Only days that 3.0.0 planned have them, and
+ * need them to end as they began and to read as they were published. {@link Prices} have taken their place.
  *
  * <p>It is a Bloom filter, so about one other key in forty is preferred too. It is public and frozen in the day's plan.
  * It decides only which events are refused and which tallies take them, so the caps' bound holds whatever it contains.
@@ -14,9 +14,6 @@ import java.util.zip.CRC32C;
  * @param bits in Base64
  */
 public record PreferredKeys(String bits) {
-    /** Every node holds the filter of each retained day, at a byte a key. */
-    public static final int MOST = 1 << 15;
-
     /** The share of a listener's points that other keys' events can reach. */
     static final double OPEN_SHARE = 0.7;
 
@@ -24,9 +21,6 @@ public record PreferredKeys(String bits) {
     static final double USUAL_DEMAND = 0.25;
 
     private static final int PROBES = 4;
-
-    /** So few keys fill a filter unevenly. */
-    private static final int LEAST_BYTES = 512;
 
     /** Answers for many keys. Immutable. */
     public static final class Filter {
@@ -58,22 +52,20 @@ public record PreferredKeys(String bits) {
         }
     }
 
-    public static PreferredKeys of(Collection<byte[]> keys) {
-        Require.range("the number of preferred keys", keys.size(), 1, MOST);
-        byte[] bytes = new byte[Math.max(LEAST_BYTES, keys.size())];
-        for (byte[] key : keys) {
-            long hash = hash(key, 0, key.length);
-            for (int probe = 0; probe < PROBES; probe++) {
-                int bit = bit(hash, probe, bytes.length);
-                bytes[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
-            }
-        }
-        return new PreferredKeys(Base64.getEncoder().encodeToString(bytes));
-    }
-
-    /** Whether a day under these caps prefers keys. One with large caps lists far more keys than a filter holds. */
-    public static boolean suit(Caps caps) {
-        return caps.prefersKnownKeys() && caps.points() <= Caps.MOST_EXACT_POINTS;
+    /** A day with these keys and points, and otherwise the default settings, as 3.0.0 planned it. The privacy audit plays one. */
+    public Calibration onDayWith(int points, int perKey) {
+        Caps caps = new Caps(points, perKey, 0, Repeats.SPACED, new SelfSetting(null, null, null, true, false, null));
+        Calibration day = Calibration.of(Parameters.DEFAULT.withCaps(caps));
+        return new Calibration(
+                day.parameters(),
+                day.levelShares(),
+                day.z(),
+                day.anchorZ(),
+                day.scales(),
+                day.floors(),
+                this,
+                null,
+                List.of());
     }
 
     Filter filter() {

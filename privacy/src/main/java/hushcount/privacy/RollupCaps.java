@@ -37,7 +37,8 @@ public record RollupCaps(
     }
 
     /** A rollup needs no cap by the hour: the main key's has been applied to its events. */
-    Caps beside(Caps main) {
+    Caps beside(Caps ofMainKey) {
+        Caps main = ofMainKey.unpriced();
         int mostOnKey = requireNonNullElse(perKey, main.perKey());
         Repeats rule = requireNonNullElse(
                 repeats, mostOnKey > Caps.maxPerKey(main.repeats()) ? Repeats.SQUARED : main.repeats());

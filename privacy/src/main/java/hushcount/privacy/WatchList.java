@@ -63,7 +63,6 @@ public record WatchList(double share, int points) {
         return day.keys().size() < Parameters.MAX_KEYS
                 && day.keys().getFirst().shareUnits() > Math.round(share * KeySpec.UNITS)
                 && day.versions().rollupsHaveOwnCaps()
-                && !day.caps().prefersKnownKeys()
                 && !day.fields().contains(FIELD);
     }
 

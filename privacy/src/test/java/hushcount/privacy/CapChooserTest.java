@@ -18,6 +18,10 @@ class CapChooserTest {
     private static final int SAMPLE = 20_000;
     private static final Calibration CALIBRATION = Calibration.of(Parameters.DEFAULT);
 
+    /** The default limits as a later day has them: still self-set, not paced, and not allowed to rise. */
+    private static final Caps UNCHANGED =
+            new Caps(120, 4, 0, Repeats.EXACT, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 1)));
+
     private static long[] demands(double median) {
         SplittableRandom random = new SplittableRandom(1);
         return LongStream.range(0, SAMPLE)
@@ -111,7 +115,7 @@ class CapChooserTest {
     @Test
     void aDayThatIsMostlyNoiseOrWasNotPublishedChangesNothing() {
         for (int day = 0; day < 50; day++) {
-            assertThat(after(published(demands(3000), 0.02, day)).fixed()).isEqualTo(Caps.DEFAULT.fixed());
+            assertThat(after(published(demands(3000), 0.02, day))).isEqualTo(UNCHANGED);
         }
         Caps learned = after(published(demands(3000), 10, 0));
         assertThat(CapChooser.choose(Parameters.DEFAULT, new Yesterday(learned, null, true), Memory.UNLIMITED)
@@ -124,9 +128,8 @@ class CapChooserTest {
         Activity light = published(demands(3), 10, 0);
         assertThat(after(light).points()).isEqualTo(60);
         assertThat(CapChooser.choose(Parameters.DEFAULT, new Yesterday(Caps.DEFAULT, light, false), Memory.UNLIMITED)
-                        .caps()
-                        .fixed())
-                .isEqualTo(Caps.DEFAULT.fixed());
+                        .caps())
+                .isEqualTo(UNCHANGED);
     }
 
     @ParameterizedTest

@@ -159,7 +159,7 @@ class ChargesTest {
 
     @Test
     void aPriceIsRefusedByARuleThatWouldIgnoreIt() {
-        Admission admission = new Admission(Calibration.of(Parameters.DEFAULT));
+        Admission admission = new Admission(Calibration.of(Fixtures.plain(new Caps(120, 4, 0, Repeats.SPACED))));
 
         assertThatIllegalArgumentException().isThrownBy(() -> admission.setPlays(0, new PlayHistory(), 0, 1));
     }

@@ -3,7 +3,6 @@ package hushcount.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapRule.Fit;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +17,7 @@ class FirstPlayTest implements Admission.Sink {
                 Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()),
                 Parameters.DEFAULT.withEstimation(Estimation.NONE),
                 Parameters.DEFAULT.withVersions(RuleVersions.FIRST));
-        Calibration preferring = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()))
-                .preferring(PreferredKeys.of(List.of(Fixtures.key(1))));
+        Calibration preferring = new PreferredKeys("AQ==").onDayWith(120, 4);
         return Stream.concat(plain.map(Calibration::of), Stream.of(preferring));
     }
 

@@ -46,11 +46,11 @@ class ParametersTest {
     void changingOneCapChangesNothingElse() {
         List<String> key = List.of("track", "region");
         assertThat(Caps.withDefaults(null, null, null, null)).isEqualTo(Caps.DEFAULT);
-        assertThat(Caps.withDefaults(256, null, null, null)).isEqualTo(new Caps(256, 4, 0, Repeats.SPACED));
-        assertThat(Caps.withDefaults(null, 31, null, null))
-                .isEqualTo(new Caps(120, 31, 0, Repeats.SPACED, new SelfSetting(31, null, null, false)));
-        assertThat(Caps.withDefaults(null, null, 9, null)).isEqualTo(new Caps(120, 4, 9, Repeats.SPACED));
-        assertThat(Caps.withDefaults(null, 32, null, null).repeats()).isEqualTo(Repeats.SQUARED);
+        assertThat(Caps.withDefaults(256, null, null, null)).isEqualTo(new Caps(256, 4, 0, Repeats.EXACT));
+        assertThat(Caps.withDefaults(null, 100, null, null))
+                .isEqualTo(new Caps(120, 100, 0, Repeats.EXACT, new SelfSetting(100, null, null, true)));
+        assertThat(Caps.withDefaults(null, null, 9, null)).isEqualTo(new Caps(120, 4, 9, Repeats.EXACT));
+        assertThat(Caps.withDefaults(null, 101, null, null).repeats()).isEqualTo(Repeats.SQUARED);
         assertThat(Caps.withDefaults(256, 4, null, null).repeats()).isEqualTo(Repeats.SQUARED);
         assertThat(Caps.withDefaults(256, 4, null, Repeats.SPACED).repeats()).isEqualTo(Repeats.SPACED);
         assertThat(Estimation.withDefaults(0.1, null, key)).isEqualTo(new Estimation(0.1, List.of("region")));

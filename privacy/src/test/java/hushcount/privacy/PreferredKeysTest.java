@@ -2,27 +2,17 @@ package hushcount.privacy;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** Days that 3.0.0 planned with preferred keys must end as they began. */
 class PreferredKeysTest {
-    private static final Parameters SETTINGS = Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys());
+    private static final Calibration PREFERRING = new PreferredKeys("7/73v9/9e/s=").onDayWith(120, 4);
+    private static final Parameters SETTINGS = PREFERRING.parameters();
     private static final Calibration PLAIN = Calibration.of(SETTINGS);
-    private static final Calibration PREFERRING = PLAIN.preferring(PreferredKeys.of(List.of(key("hit", "US"))));
-
-    private static byte[] key(String track, String region) {
-        return KeyCodec.encode(0, List.of(track, region));
-    }
-
-    private static boolean holds(PreferredKeys.Filter filter, String track, String region) {
-        byte[] key = key(track, region);
-        return filter.contains(key, 0, key.length);
-    }
 
     /** The counted shares of other and of preferred events, where every fourth is preferred. */
     private static double[] counted(Calibration calibration, int events, int fromMinute) {
@@ -61,36 +51,6 @@ class PreferredKeysTest {
     }
 
     @Test
-    void theFilterHoldsItsKeysAndFewOthers() {
-        PreferredKeys.Filter filter = PreferredKeys.of(IntStream.range(0, PreferredKeys.MOST)
-                        .mapToObj(track -> key("t" + track, "US"))
-                        .toList())
-                .filter();
-        assertThat(IntStream.range(0, PreferredKeys.MOST)).allMatch(track -> holds(filter, "t" + track, "US"));
-        assertThat(IntStream.range(0, 100_000)
-                        .filter(track -> holds(filter, "t" + track, "DE"))
-                        .count())
-                .isBetween(1500L, 3000L);
-    }
-
-    @Test
-    void releasesAndYesterdaysLargestKeysArePreferred() {
-        KnownKeys known = new KnownKeys(SETTINGS, "track");
-        IntStream.range(0, 2 * PreferredKeys.MOST).forEach(size -> known.addListed(PLAIN, key("t" + size, "US"), size));
-        PreferredKeys.Filter filter =
-                PLAIN.preferring(known.preferred(List.of("new"))).preferences();
-
-        assertThat(holds(filter, "new", "US")).isTrue();
-        assertThat(IntStream.range(PreferredKeys.MOST + 1, 2 * PreferredKeys.MOST))
-                .allMatch(size -> holds(filter, "t" + size, "US"));
-        assertThat(IntStream.range(0, 1000)
-                        .filter(size -> holds(filter, "t" + size, "US"))
-                        .count())
-                .isLessThan(50);
-        assertThat(new KnownKeys(SETTINGS, "track").preferred(List.of("new"))).isNull();
-    }
-
-    @Test
     void theyChangeThePlansFingerprintAndNoNoise() {
         assertThat(new DayPlan(0, PREFERRING, Fixtures.SECRET).fingerprint())
                 .isNotEqualTo(new DayPlan(0, PLAIN, Fixtures.SECRET).fingerprint());
@@ -100,15 +60,7 @@ class PreferredKeysTest {
     }
 
     @Test
-    void largeCapsPreferNoKeysAndRollupsOrFixedCapsAreRefused() {
-        Caps large = new Caps(2000, 16, 0, Repeats.SPACED, SETTINGS.caps().selfSetting());
-        assertThat(Calibration.of(SETTINGS.withCaps(large))
-                        .preferring(PREFERRING.preferredKeys())
-                        .preferredKeys())
-                .isNull();
-        assertThatThrownBy(() -> Fixtures.plain(SETTINGS.caps(), new KeySpec(List.of("track"), 0.2)))
-                .hasMessageContaining("cannot go with rollups");
-        assertThatThrownBy(() -> Caps.DEFAULT.fixed().preferringKnownKeys())
-                .hasMessageContaining("leave out caps.points");
+    void aLaterDayOfTheSameSettingsPrefersNone() {
+        assertThat(CapChooser.firstDay(SETTINGS).caps().prefersKnownKeys()).isFalse();
     }
 }

@@ -39,7 +39,7 @@ final class DayComparison {
     private final Trial firstDay;
     private final Trial secondDay;
     private final Trial listed;
-    private final Trial preferring;
+    private final Trial withoutPrices;
     private final Simulation simulation;
 
     DayComparison(Shape shape, long seed) {
@@ -54,31 +54,27 @@ final class DayComparison {
         Population population = new GeneratedPopulation(model);
         Parameters next = dayBefore.next();
         firstDay = new Trial(Forecast.firstDay(model, EVENTS_FOR_CAPS, Parameters.DEFAULT), population, seed);
-        secondDay = new Trial(next, population, seed);
+        secondDay = dayBefore.plan(List.of()).trial(population, seed);
         listed = new Trial(
                 new Parameters(
                         next.epsilon(), next.delta(), Lookups.LISTED, next.caps(), next.keys(), next.estimation()),
                 population,
                 seed);
-        Parameters withSwitch = Forecast.dayAfter(
-                model.onDay(0),
-                EVENTS_FOR_CAPS,
-                CapChooser.firstDay(defaults.withCaps(defaults.caps().preferringKnownKeys())));
-        preferring = new Trial(dayBefore.preferring(withSwitch, newTracks), population, seed);
+        withoutPrices = dayBefore.planWithoutPrices().trial(population, seed);
         simulation = new Simulation(
                 population,
                 1,
                 Stream.<Bounding>concat(
-                                Stream.of(firstDay, secondDay, listed, preferring), BaselineSearch.CAPS.stream())
+                                Stream.of(firstDay, secondDay, listed, withoutPrices), BaselineSearch.CAPS.stream())
                         .toList());
     }
 
     /** The figures that name no day are the second day's. */
     Figures addTo(Figures figures) {
-        Map<Long, Double> known = dayBefore.knownKeys(List.of());
-        Map<Long, Double> withCatalogue = dayBefore.knownKeys(newTracks);
+        Map<Long, Double> known = dayBefore.plan(List.of()).knownKeys();
+        Map<Long, Double> withCatalogue = dayBefore.plan(newTracks).knownKeys();
         Map<Long, Double> onlyHitsAreNew =
-                dayBefore.knownKeys(newTracks.subList(0, model.hits().size()));
+                dayBefore.plan(newTracks.subList(0, model.hits().size())).knownKeys();
         Forecast second = Forecast.of(simulation, secondDay, known);
         BaselineSearch search = new BaselineSearch(simulation, seed);
         BaselineSearch.Best tuned = search.sqlpTuned();
@@ -95,7 +91,9 @@ final class DayComparison {
                         "with_catalogue",
                         describe(secondDay, withCatalogue)
                                 .put("minutes_if_only_hits_are_new", minutesToListHits(secondDay, onlyHitsAreNew)))
-                .put("preferred_keys", describe(preferring, withCatalogue))
+                .put(
+                        "without_prices",
+                        describe(withoutPrices, dayBefore.planWithoutPrices().knownKeys()))
                 .put("lookups_listed", describe(listed, Map.of()))
                 .put(
                         "baselines",
@@ -131,6 +129,7 @@ final class DayComparison {
                 .put("right_share", forecast.rightShare())
                 .put("count_useful_share", forecast.usefulShareOfCounts())
                 .put("points", forecast.parameters().caps().points())
+                .put("mean_price", forecast.parameters().caps().meanPrice())
                 .put("per_key", forecast.parameters().caps().perKey())
                 .put("keys_listed", forecast.keysListed())
                 .put("capped_share", forecast.cappedShare())

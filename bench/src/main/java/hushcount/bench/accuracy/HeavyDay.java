@@ -2,6 +2,7 @@ package hushcount.bench.accuracy;
 
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Forecast;
+import hushcount.cli.plan.PlannedDay;
 import hushcount.cli.plan.RegionByRegion;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
@@ -10,7 +11,7 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
 import java.util.List;
 
-/** A day of a hundred billion events at the default settings, measured region by region. */
+/** A day of a hundred billion events at the default settings, measured region by region. Only the third has known keys and prices. */
 record HeavyDay(List<Rise> rises, Forecast first, Forecast second, Forecast third) {
     static final int EVENTS_FOR_CAPS = 60_000_000;
 
@@ -18,9 +19,12 @@ record HeavyDay(List<Rise> rises, Forecast first, Forecast second, Forecast thir
         Model model = new Model(shape, seed);
         Calibration first = Forecast.firstDay(model.onDay(2), EVENTS_FOR_CAPS, Parameters.DEFAULT);
         Parameters second = Forecast.dayAfter(model, EVENTS_FOR_CAPS, first.parameters());
-        Parameters third = Forecast.dayAfter(model.onDay(1), EVENTS_FOR_CAPS, second);
+        PlannedDay third = RegionByRegion.dayAfter(model.onDay(1), regionEvents / 4, EVENTS_FOR_CAPS, second, ~seed);
         List<Forecast> days = RegionByRegion.measure(
-                model.onDay(2), regionEvents, List.of(first, Calibration.of(second), Calibration.of(third)), seed);
+                model.onDay(2),
+                regionEvents,
+                List.of(PlannedDay.first(first), PlannedDay.first(Calibration.of(second)), third),
+                seed);
         return new HeavyDay(first.rises(), days.get(0), days.get(1), days.get(2));
     }
 

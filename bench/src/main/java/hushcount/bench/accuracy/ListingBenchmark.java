@@ -3,24 +3,25 @@ package hushcount.bench.accuracy;
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Forecast;
 import hushcount.cli.plan.GeneratedPopulation;
+import hushcount.cli.plan.PlannedDay;
 import hushcount.cli.plan.Population;
 import hushcount.cli.plan.Releases;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.Trial;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Follows a cluster's first days, each with the caps and known keys that the one before gives it, until those have settled. */
-@Command(name = "listing", description = "Measures what known keys and their thresholds give, day after day.")
+/** Follows a cluster's first days, each with the caps, known keys and prices that the one before gives it, until those have settled. */
+@Command(name = "listing", description = "Measures what known keys and prices give, day after day.")
 public final class ListingBenchmark implements Runnable {
     @Option(names = "--shape", description = "One of the generator's days.")
     private String shapeName = "playlists";
@@ -56,21 +57,21 @@ public final class ListingBenchmark implements Runnable {
     }
 
     private DayBefore measure(Model model, long noiseSeed, @Nullable DayBefore before, Figures figures) {
-        Parameters parameters = before == null
-                ? CapChooser.choose(Parameters.DEFAULT.withEpsilon(epsilon), null, CapChooser.Memory.UNLIMITED)
-                : before.next();
         Population population = new GeneratedPopulation(model);
-        Trial trial = new Trial(parameters, population, noiseSeed);
-        Day day = new Day(model, new Simulation(population, 1, List.of(trial)), trial);
-        Map<Long, Double> known = before == null ? Map.of() : before.knownKeys(List.of());
-        day.describe(known, figures);
+        PlannedDay planned = before == null
+                ? PlannedDay.first(Calibration.of(CapChooser.firstDay(Parameters.DEFAULT.withEpsilon(epsilon))))
+                : before.plan(List.of());
+        List<PlannedDay> plans = before == null ? List.of(planned) : List.of(planned, before.planWithoutPrices());
+        List<Trial> trials =
+                plans.stream().map(plan -> plan.trial(population, noiseSeed)).toList();
+        Simulation simulation = new Simulation(population, 1, trials);
+        new Day(model, simulation, trials.getFirst()).describe(planned.knownKeys(), figures);
         if (before != null) {
-            double threshold = before.thresholdOfCatalogue();
-            figures.put("threshold_of_catalogue", threshold)
-                    .put("without_known_keys", day.describe(Map.of(), new Figures()))
-                    .put("with_every_key_known", day.describe(day.withEveryKey(known, threshold), new Figures()));
+            Day unpriced = new Day(model, simulation, trials.getLast());
+            figures.put("price_table_bytes", planned.prices().toBytes().length)
+                    .put("without_prices", unpriced.describe(plans.getLast().knownKeys(), new Figures()));
         }
-        return DayBefore.of(day.simulation, trial, known);
+        return DayBefore.of(simulation, trials.getFirst(), planned.knownKeys());
     }
 
     private record Day(Model model, Simulation simulation, Trial trial) {
@@ -84,13 +85,6 @@ public final class ListingBenchmark implements Runnable {
             return DayComparison.describe(Forecast.of(simulation, trial, known), figures)
                     .put("minutes_to_list_hits", DayComparison.minutesToListHits(model, simulation, trial, known))
                     .put("intervals", intervals.figures());
-        }
-
-        /** As if a whole catalogue could be tested in all regions, however large it is. */
-        Map<Long, Double> withEveryKey(Map<Long, Double> known, double threshold) {
-            Map<Long, Double> all = new ConcurrentHashMap<>(known);
-            simulation.forEachKey(() -> all, (keys, key) -> keys.putIfAbsent(key.key(), threshold));
-            return all;
         }
     }
 }

@@ -3,11 +3,13 @@ package hushcount.bench.accuracy;
 import hushcount.bench.Figures;
 import hushcount.bench.accuracy.RollupSample.Events;
 import hushcount.cli.plan.Forecast;
+import hushcount.cli.plan.PlannedDay;
 import hushcount.cli.plan.RegionByRegion;
 import hushcount.generator.Discography;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -180,17 +183,12 @@ public final class QuestionsBenchmark implements Callable<Integer> {
 
     /** A third day's, with the rollups and with the whole budget. */
     private Figures mainKey(Model model, Parameters parameters) {
-        Parameters third = Forecast.dayAfter(
-                model.onDay(1),
-                HeavyDay.EVENTS_FOR_CAPS,
-                Forecast.dayAfter(model, HeavyDay.EVENTS_FOR_CAPS, parameters));
-        List<Forecast> days = RegionByRegion.measure(
-                model.onDay(DAY),
-                regionEvents,
-                List.of(
-                        Calibration.of(third),
-                        Calibration.of(third.tryRollups(List.of()).orElseThrow())),
-                seed);
+        Parameters second = Forecast.dayAfter(model, HeavyDay.EVENTS_FOR_CAPS, CapChooser.firstDay(parameters));
+        List<PlannedDay> thirds = Stream.of(second, second.tryRollups(List.of()).orElseThrow())
+                .map(each ->
+                        RegionByRegion.dayAfter(model.onDay(1), regionEvents, HeavyDay.EVENTS_FOR_CAPS, each, ~seed))
+                .toList();
+        List<Forecast> days = RegionByRegion.measure(model.onDay(DAY), regionEvents, thirds, seed);
         return new Figures()
                 .put("main_key", DayComparison.describe(days.getFirst(), new Figures()))
                 .put("main_key_without_rollups", DayComparison.describe(days.getLast(), new Figures()));

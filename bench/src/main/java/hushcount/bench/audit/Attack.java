@@ -4,6 +4,7 @@ import hushcount.bench.audit.Game.Reading;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Prices;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +39,10 @@ final class Attack {
         for (int key = 0; key < keys.size(); key++) {
             double[] moved = difference(with.get(key), without.get(key));
             if (Arrays.stream(moved).anyMatch(value -> value != 0)) {
-                double scale = calibration.stddev(KeyCodec.keyIndex(keys.get(key), 0), 0) / calibration.stddev(0, 0);
+                int priceStep = calibration.prices() == null ? 0 : Game.PRICES.stepOf(keys.get(key));
+                double scale = Prices.noiseFactor(priceStep)
+                        * calibration.stddev(KeyCodec.keyIndex(keys.get(key), 0), 0)
+                        / calibration.stddev(0, 0);
                 double[] weights = Arrays.stream((key < scored ? covariance : ofDelays).solve(moved))
                         .map(weight -> weight / (scale * scale))
                         .toArray();

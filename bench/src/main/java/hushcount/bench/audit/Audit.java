@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** Attacks one scenario, with or without a planted bug. */
 final class Audit {
-    private static final int KEYS_PER_DAY = 2_000;
+    static final int KEYS_PER_DAY = 2_000;
     private static final double GAUSSIAN_DELTA = 0.9;
 
     /** @param exactShift see {@link Attack#shift} */

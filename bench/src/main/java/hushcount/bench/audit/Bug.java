@@ -5,6 +5,7 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;
@@ -30,7 +31,9 @@ enum Bug {
     /** The ledger's caps rise, but its seals do not say so, and the counter keeps the smaller noise. */
     RISE_WITHOUT_NOISE,
     /** The accountant prices the tallies for their first five tiers, and forgets that of the filling events. */
-    FILLING_TIER_NOT_PRICED;
+    FILLING_TIER_NOT_PRICED,
+    /** The ledger has a table of prices without the keys to which the counter gives less noise. */
+    PRICE_NOT_CHARGED;
 
     /** One listener's largest squared norm on the tallies: without the filling tier, and as the product prices it. */
     private static final double FIVE_TIERS = 992;
@@ -52,6 +55,7 @@ enum Bug {
                 scales,
                 right.floors(),
                 right.preferredKeys(),
+                right.prices(),
                 right.rises());
     }
 
@@ -86,6 +90,10 @@ enum Bug {
                 : right;
     }
 
+    Prices inLedger(Prices right) {
+        return this == PRICE_NOT_CHARGED ? new Prices.Builder(1).build() : right;
+    }
+
     /** A chunk's rows as the counter gets them. */
     Slice onTheWay(Chunk chunk) {
         Slice rows = new Slice(0, chunk.body(), 0, chunk.body().length);
@@ -100,13 +108,14 @@ enum Bug {
 
     Calibration inCounter(Calibration right) {
         return new Calibration(
-                right.parameters(),
-                right.levelShares(),
-                this == LOW_THRESHOLD ? 1 : right.z(),
-                right.anchorZ(),
-                right.scales().stream()
-                        .map(scale -> this == SMALL_NOISE ? 0.7 * scale : scale)
-                        .toList(),
-                right.floors());
+                        right.parameters(),
+                        right.levelShares(),
+                        this == LOW_THRESHOLD ? 1 : right.z(),
+                        right.anchorZ(),
+                        right.scales().stream()
+                                .map(scale -> this == SMALL_NOISE ? 0.7 * scale : scale)
+                                .toList(),
+                        right.floors())
+                .withPrices(right.prices());
     }
 }

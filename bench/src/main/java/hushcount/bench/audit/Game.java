@@ -6,6 +6,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
@@ -31,6 +32,9 @@ final class Game {
     private static final int[] WHOLE_DAY = IntStream.range(0, Minutes.PER_DAY).toArray();
     private static final long SPREAD = 0x9e3779b97f4a7c15L;
 
+    /** Of a day with prices. It is nearly empty, so that no key finds its bucket full, and all trials are alike. */
+    static final Prices PRICES = pricesOfFirstTracks();
+
     /** One key as it read before the crash and at the day's end, and what the other listeners gave it. */
     record Reading(KeyCounts before, KeyCounts after, long background) {
         /** The mean of the reads, less the background. Two reads of one minute differ only if there is a bug. */
@@ -54,6 +58,13 @@ final class Game {
         this.calibration = calibration;
         this.bug = bug;
         background = calibration.floor(0) - 1;
+    }
+
+    private static Prices pricesOfFirstTracks() {
+        Prices.Builder table = new Prices.Builder(100 * Audit.KEYS_PER_DAY);
+        IntStream.range(0, Audit.KEYS_PER_DAY)
+                .forEach(trial -> table.add(KeyCodec.encode(0, List.of(trial + "/0", "R" + trial)), 4));
+        return table.build();
     }
 
     /** Every key that a trial's target can move, but for the tallies over everyone, which all trials share. */

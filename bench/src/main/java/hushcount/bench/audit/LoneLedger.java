@@ -62,7 +62,8 @@ final class LoneLedger implements AutoCloseable {
         judging.submit(new Request(List.of(rules), timeMillis, 0, batches, UNREAD));
         for (host.runTasks(); !proposed.isEmpty(); host.runTasks()) {
             JudgedEntry entry = JudgedEntry.decode(proposed.remove());
-            Committed.Outcome outcome = committed.apply(entry).orElseThrow();
+            Committed.Outcome outcome =
+                    committed.apply(entry, host.catalogues().priceTables()).orElseThrow();
             chunks.addAll(outcome.chunks());
             outcome.effects().forEach(part -> files.append(part.day(), part.calibration(), part.effects()));
             judging.applied(entry, committed.commit(files.reading()));

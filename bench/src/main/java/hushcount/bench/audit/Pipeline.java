@@ -5,8 +5,10 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.privacy.Prices;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -64,7 +66,19 @@ final class Pipeline implements AutoCloseable {
     private Plan plan;
     private DayTally counter;
 
-    /** The seed fixes the day's secret. */
+    private record LedgersFiles(@Nullable CheckedFile catalogue, Prices prices) implements LocalFiles {
+        @Override
+        public Optional<CheckedFile> content(String id) {
+            return Optional.ofNullable(catalogue);
+        }
+
+        @Override
+        public Optional<Prices> priceTable(String file) {
+            return Optional.of(prices);
+        }
+    }
+
+    /** The seed fixes the day's secret. A day with prices has {@link Game#PRICES}. */
     Pipeline(Calibration calibration, Bug bug, long seed) throws IOException {
         this(calibration, bug, seed, Environment.SYSTEM.memoryBytes());
     }
@@ -92,7 +106,7 @@ final class Pipeline implements AutoCloseable {
             long machineBytes)
             throws IOException {
         this.knownKeys = knownKeys;
-        ledger = new LoneLedger(GENESIS, ORIGIN, _ -> Optional.ofNullable(catalogue));
+        ledger = new LoneLedger(GENESIS, ORIGIN, new LedgersFiles(catalogue, bug.inLedger(Game.PRICES)));
         pages = new Pages(scratch, machineBytes);
         this.calibration = calibration;
         this.bug = bug;
@@ -197,7 +211,11 @@ final class Pipeline implements AutoCloseable {
     private Plan newPlan() {
         byte[] secret = new byte[32];
         secrets.nextBytes(secret);
-        return Plan.of(new DayPlan(
-                DAY, bug.inCounter(calibration), new DaySecret(HexFormat.of().formatHex(secret))));
+        return Plan.of(
+                new DayPlan(
+                        DAY,
+                        bug.inCounter(calibration),
+                        new DaySecret(HexFormat.of().formatHex(secret))),
+                _ -> Optional.of(Game.PRICES));
     }
 }

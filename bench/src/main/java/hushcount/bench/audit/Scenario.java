@@ -23,8 +23,12 @@ enum Scenario {
     /** The first day's caps without pacing, so that the target can spend all its points before the crash. */
     DEFAULTS(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()), 0),
     SELF_SET(Parameters.DEFAULT, 0),
-    /** All keys are preferred, so the target can reach the points that are kept back. */
-    PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
+    /** A day that 3.0.0 planned. All keys are preferred, so the target can reach the points that are kept back. */
+    PREFERRED(allPreferred().parameters(), 0),
+    /** The target's first track has the price 2, and takes eight of the ten points. */
+    PRICED(
+            plain(new Caps(8, 2, 0, Repeats.EXACT, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 1))).priced(1.25)),
+            0),
     /** The caps double at minute 8, and the target spends all its points after that. */
     RISING(plain(new Caps(24, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 2)))), 16),
     /** Every counted event fills its key, so the target fills all six tiers of the tallies, which have half of the budget. */
@@ -67,9 +71,15 @@ enum Scenario {
 
     Calibration calibration() {
         int factor = parameters.caps().largestRise();
-        return Calibration.of(parameters)
-                .withRises(factor == 1 ? List.of() : List.of(new Rise(minutes[0] / 2, factor)))
-                .preferring(new PreferredKeys(Base64.getEncoder().encodeToString(new byte[] {-1})));
+        return this == PREFERRED
+                ? allPreferred()
+                : Calibration.of(parameters)
+                        .withRises(factor == 1 ? List.of() : List.of(new Rise(minutes[0] / 2, factor)))
+                        .withPrices(this == PRICED ? "the game's" : null);
+    }
+
+    private static Calibration allPreferred() {
+        return new PreferredKeys(Base64.getEncoder().encodeToString(new byte[] {-1})).onDayWith(120, 4);
     }
 
     /** Enough that the last points can be spent one at a time. */

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -114,6 +115,7 @@ final class Trial implements AutoCloseable {
         readers.start(chores, !options.bulk.isEmpty());
         chores.every(Duration.ofSeconds(2), 1, () -> nodes.status().ifPresent(this::noteSize));
         chores.every(Duration.ofSeconds(1), 5, () -> readPlan(today));
+        chores.every(Duration.ofSeconds(1), 1, this::readKnownKeyThreshold);
         chores.every(
                 Duration.ofSeconds(30),
                 1,
@@ -129,6 +131,18 @@ final class Trial implements AutoCloseable {
         Answer answer = nodes.ask(node, Role.ANALYST, path, null, Nodes.READ_PATIENCE);
         if (answer.status() == 200) {
             history.plans.putIfAbsent(answer.json(), node.toString());
+        }
+    }
+
+    private void readKnownKeyThreshold() {
+        int day = time.openMinute() / History.DAY_MINUTES;
+        Answer answer = nodes.ask(
+                nodes.any(), Role.ANALYST, "/v1/privacy?day=" + LocalDate.ofEpochDay(day), null, Nodes.READ_PATIENCE);
+        if (answer.status() == 200) {
+            answer.json()
+                    .path("known_key_stddevs")
+                    .doubleValueOpt()
+                    .ifPresent(stddevs -> history.knownKeyThresholds.put(day, stddevs));
         }
     }
 

@@ -42,6 +42,7 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, Kin
     /** One point at this epsilon has about the noise of the default settings, so about as many keys need testing. */
     private static final double ONE_POINT_EPSILON = 0.16;
 
+    private static final Caps LIGHT_CAPS = new Caps(120, 4, 0, Repeats.SPACED);
     private static final Caps HEAVY_CAPS = new Caps(8_000, 8, 0, Repeats.SPACED);
 
     /** The age of the run at which measuring ends. */
@@ -80,7 +81,7 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, Kin
         // A whole session may fall on the hot key.
         return hotShare > 0
                 ? Parameters.DEFAULT.withCaps(Caps.withDefaults(32 * 32, 32, null, null))
-                : Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed());
+                : Parameters.DEFAULT.withCaps(LIGHT_CAPS);
     }
 
     /** A cluster as on real machines: TLS on every connection, and default settings but for the given ones. */

@@ -83,6 +83,17 @@ class AuditTest {
         assertThat(rising.refutes(planted)).isTrue();
     }
 
+    @Test
+    void aListenerOfPricedKeysFitsTheBudgetOnlyIfTheLedgerChargesThePrices() {
+        Audit priced = new Audit(Scenario.PRICED);
+        Audit.Outcome sound = priced.run(Bug.NONE, 8000, 1);
+        Audit.Outcome planted = priced.run(Bug.PRICE_NOT_CHARGED, 2000, 1);
+        assertThat(priced.refutes(sound)).isFalse();
+        assertThat(sound.exactShift()).isGreaterThan(0.99 * priced.allowedShift());
+        assertThat(sound.measured().shift()).isGreaterThan(0.7 * priced.allowedShift());
+        assertThat(priced.refutes(planted)).isTrue();
+    }
+
     /** The answers are scipy's beta.ppf(risk, hits, trials - hits + 1). */
     @ParameterizedTest
     @CsvSource({

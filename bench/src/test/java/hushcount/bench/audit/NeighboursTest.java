@@ -110,12 +110,14 @@ class NeighboursTest {
 
     @Test
     void aBotStaysWithinTheCapsOverPreferredAndOtherKeysTogether() throws IOException {
-        Parameters parameters =
-                SettingsToml.parse("caps.prefer_known_keys = true").privacy();
+        // Three in four of the filter's bits are set, so it holds about a third of all keys.
+        Calibration calibration = new PreferredKeys("t3vevbd73r0=").onDayWith(120, 4);
+        Parameters parameters = calibration.parameters();
+        PreferredKeys.Filter preferred = calibration.preferences();
         List<byte[]> tracks = IntStream.range(0, 4000)
                 .mapToObj(track -> KeyCodec.encode(0, List.of("t" + track, "US")))
                 .toList();
-        Calibration calibration = Calibration.of(parameters).preferring(PreferredKeys.of(tracks.subList(3000, 4000)));
+
         SplittableRandom random = new SplittableRandom(1);
         List<Play> plays = IntStream.range(0, 8000)
                 .mapToObj(event -> new Play(
@@ -134,7 +136,11 @@ class NeighboursTest {
         long[] moved = movedByTarget(calibration, plays, keys);
 
         assertThat(Arrays.stream(moved, 0, 4000).map(each -> each * each).sum()).isBetween(110L, 120L);
-        assertThat(Arrays.stream(moved, 3000, 4000).sum()).isGreaterThan(40);
+        assertThat(IntStream.range(0, 4000)
+                        .filter(track -> preferred.contains(tracks.get(track), 0, tracks.get(track).length))
+                        .mapToLong(track -> moved[track])
+                        .sum())
+                .isGreaterThan(40);
         assertThat(Arrays.stream(moved, moved.length - TallyRule.tiers(parameters.versions()), moved.length)
                         .sum())
                 .isPositive();

@@ -38,7 +38,7 @@ record Advice(Audience audience, @Nullable Outlook firstDay, Outlook given, Outl
         Parameters given = settled(audience, first);
         double mean = (double) audience.sample().approximateEvents()
                 / audience.sample().listeners();
-        int perKey = Math.min(given.caps().perKey(), Caps.MAX_PER_KEY_SPACED);
+        int perKey = Math.min(given.caps().perKey(), Caps.MAX_PER_KEY_EXACT);
         List<Outlook> coarse = attempt(
                 audience,
                 given,
@@ -128,7 +128,7 @@ record Advice(Audience audience, @Nullable Outlook firstDay, Outlook given, Outl
                 Math.clamp(rounded(points), 1, MOST_POINTS),
                 perKey,
                 perHour == 0 ? 0 : Math.clamp(rounded(perHour), 1, Caps.MAX_PER_HOUR),
-                Repeats.SPACED);
+                Repeats.EXACT);
     }
 
     /** To two digits. */

@@ -3,6 +3,7 @@ package hushcount.cli.plan;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -31,7 +32,7 @@ record Audience(Population sample, long listeners, String origin) {
     }
 
     /** The generator orders its listeners by region and activity, so these are in proportion. */
-    private record EvenlySpread(Population all, int listeners) implements Population {
+    record EvenlySpread(Population all, int listeners) implements Population {
         @Override
         public int groups() {
             return all.groups();
@@ -40,6 +41,11 @@ record Audience(Population sample, long listeners, String origin) {
         @Override
         public int groupOf(long key) {
             return all.groupOf(key);
+        }
+
+        @Override
+        public List<String> valuesOf(long key) {
+            return all.valuesOf(key);
         }
 
         @Override

@@ -25,12 +25,12 @@ final class CountedPlays {
         before = new int[diary.size()];
     }
 
-    void showTo(Admission admission, int event) {
+    void showTo(Admission admission, int event, int mainPriceStep) {
         history.clear();
         for (int play = latest[firstOnKey.applyAsInt(event)]; play > 0; play = before[play - 1]) {
             history.add(diary.minute(play - 1));
         }
-        admission.setPlays(keyIndex, history, diary.minute(event), 0);
+        admission.setPlays(keyIndex, history, diary.minute(event), keyIndex == 0 ? mainPriceStep : 0);
     }
 
     /** @param countedKeys a bit for each key index on which the event counted */

@@ -139,10 +139,10 @@ final class Projection {
     private final class Score {
         private final int trial;
         private final Releases releases;
-        private final UsefulShare estimates = new UsefulShare();
-        private final UsefulShare counts = new UsefulShare();
-        private final UsefulShare firmEstimates = new UsefulShare();
-        private final UsefulShare firmCounts = new UsefulShare();
+        private final UsefulShare estimates = new UsefulShare(UsefulShare.QUICK_STEP);
+        private final UsefulShare counts = new UsefulShare(UsefulShare.QUICK_STEP);
+        private final UsefulShare firmEstimates = new UsefulShare(UsefulShare.QUICK_STEP);
+        private final UsefulShare firmCounts = new UsefulShare(UsefulShare.QUICK_STEP);
         private final long[] keyRaw = new long[MINUTES];
         private final long[] keyCounted = new long[MINUTES];
         private double listed;
@@ -158,7 +158,7 @@ final class Projection {
         }
 
         void add(KeyDay key, double shrink, double weight) {
-            if (!releases.mayList(Math.round((double) key.total() * shrink))) {
+            if (!releases.mayList(key.key(), Math.round((double) key.total() * shrink))) {
                 return;
             }
             int group = key.group();
@@ -173,7 +173,7 @@ final class Projection {
                     counted[trial][group]);
             int first = releases.publish(key.key(), keyCounted);
             if (first < MINUTES) {
-                long[] estimated = releases.estimates(key, first);
+                long[] estimated = releases.estimates(key.group(), first, UsefulShare.QUICK_STEP);
                 counts.add(keyRaw, weight, first, releases.counts());
                 estimates.add(keyRaw, weight, first, estimated);
                 listed += weight;
@@ -188,7 +188,8 @@ final class Projection {
             int first = releases.mayList(key) ? releases.publish(key) : MINUTES;
             if (first < MINUTES) {
                 firmCounts.add(key.raw(), weight, first, releases.counts());
-                firmEstimates.add(key.raw(), weight, first, releases.estimates(key, first));
+                firmEstimates.add(
+                        key.raw(), weight, first, releases.estimates(key.group(), first, UsefulShare.QUICK_STEP));
             }
         }
 

@@ -2,10 +2,15 @@ package hushcount.cli.plan;
 
 import hushcount.formats.Minutes;
 import hushcount.generator.Model;
+import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 
 /**
@@ -16,69 +21,95 @@ import java.util.stream.IntStream;
 public final class RegionByRegion {
     private static final int MINUTES = Minutes.PER_DAY;
 
-    /** The regions that one stands for are at most so many times the size that is simulated, or its own limit is met. */
-    private static final double RANGE = 3;
-
     private final int trial;
-    private final Parameters parameters;
-    private final UsefulShare estimates = new UsefulShare();
-    private final UsefulShare counts = new UsefulShare();
+    private final PlannedDay day;
+    private final UsefulShare estimates = new UsefulShare(UsefulShare.QUICK_STEP);
+    private final UsefulShare counts = new UsefulShare(UsefulShare.QUICK_STEP);
     private final long[] raw = new long[MINUTES];
     private final long[] counted = new long[MINUTES];
     private double listed;
 
-    private RegionByRegion(int trial, Parameters parameters) {
+    private RegionByRegion(int trial, PlannedDay day) {
         this.trial = trial;
-        this.parameters = parameters;
+        this.day = day;
     }
 
     /** By setting. No region is simulated with more than about {@code mostEvents}. */
-    public static List<Forecast> measure(Model model, double mostEvents, List<Calibration> settings, long seed) {
-        int[] sizes = new int[model.shape().regions()];
-        IntStream.range(0, model.shape().listeners()).forEach(listener -> sizes[model.regionOf(listener)]++);
-        int most = Math.clamp((long) (mostEvents / model.shape().eventsPerListener()), 1, Integer.MAX_VALUE);
+    public static List<Forecast> measure(Model model, double mostEvents, List<PlannedDay> settings, long seed) {
         List<RegionByRegion> scores = IntStream.range(0, settings.size())
-                .mapToObj(trial -> new RegionByRegion(trial, settings.get(trial).parameters()))
+                .mapToObj(trial -> new RegionByRegion(trial, settings.get(trial)))
                 .toList();
-        for (int first = 0, end; first < sizes.length; first = end) {
-            end = endOfRange(sizes, first, most);
-            int[] range = Arrays.copyOfRange(sizes, first, end);
-            int size = Math.clamp(Arrays.stream(range).min().orElseThrow(), 1, most);
-            RegionSample sample = new RegionSample(model, listenersOf(model, first), size, settings, seed);
-            scores.parallelStream()
-                    .forEach(score -> Arrays.stream(range).forEach(each -> score.add(sample, (double) each / size)));
+        for (RegionRange range : RegionRange.of(model, mostEvents)) {
+            RegionSample sample = new RegionSample(range.sample(), settings, seed);
+            scores.parallelStream().forEach(score -> range.scales().forEach(scale -> score.add(sample, scale)));
         }
         return scores.stream().map(RegionByRegion::forecast).toList();
     }
 
-    /** The generator numbers its regions from the largest down. */
-    private static int endOfRange(int[] sizes, int first, int most) {
-        int end = first + 1;
-        while (end < sizes.length && sizes[end] >= Math.min(most, sizes[first] / RANGE)) {
-            end++;
-        }
-        return end;
+    /**
+     * Plans the day after the model's, which ran under these parameters without known keys or prices.
+     *
+     * @param sampleEvents so many events of all regions give the tallies and the activity
+     */
+    public static PlannedDay dayAfter(Model model, double mostEvents, int sampleEvents, Parameters today, long seed) {
+        Map<Long, Long> listed = new TreeMap<>();
+        RegionRange.of(model, mostEvents)
+                .forEach(range -> addListed(
+                        range,
+                        new Trial(today, range.sample(), seed),
+                        model.shape().tracks(),
+                        listed));
+        Audience audience = Audience.generated(model, sampleEvents);
+        Trial everyone = Trial.run(Calibration.of(today), audience.sample(), audience.scale(), seed);
+        return PlannedDay.after(everyone, audience.scale(), listed, everyone.dayAfter(audience.scale()), List.of());
     }
 
-    private static int[] listenersOf(Model model, int region) {
-        return IntStream.range(0, model.shape().listeners())
-                .filter(listener -> model.regionOf(listener) == region)
-                .toArray();
+    /** Takes the keys that are over the threshold when the next day is planned. */
+    private static void addListed(RegionRange range, Trial trial, int tracks, Map<Long, Long> listed) {
+        AtomicIntegerArray byTrack = new AtomicIntegerArray(tracks);
+        range.sample().forEachDiary(() -> byTrack, (_, diary) -> {
+            boolean[] counted = new boolean[diary.size()];
+            trial.bound(diary, new int[diary.size()], counted);
+            for (int event = 0; event < diary.size(); event++) {
+                int track = GeneratedPopulation.trackOf(diary.key(event));
+                if (counted[event] && diary.minute(event) <= Activity.MINUTE && track < tracks) {
+                    byTrack.incrementAndGet(track);
+                }
+            }
+        });
+        Publisher publisher = new Publisher(trial.plan());
+        long threshold = trial.plan().calibration().threshold(0, Activity.MINUTE);
+        int regions = range.scales().size();
+        for (int region = 0; region < regions; region++) {
+            // The first region's prices will serve the whole range, so it gets the size of the middle one.
+            double scale = range.scales().get((region + regions / 2) % regions);
+            for (int track = 0; track < tracks; track++) {
+                long exact = Math.round(scale * byTrack.get(track));
+                if (2 * exact >= threshold) {
+                    long key = GeneratedPopulation.key(track, range.first() + region);
+                    byte[] name = trial.nameOf(key);
+                    long count = publisher.publish(name, 0, name.length, Activity.MINUTE, exact);
+                    if (count >= threshold) {
+                        listed.put(key, count);
+                    }
+                }
+            }
+        }
     }
 
     private void add(RegionSample sample, double scale) {
         int rawColumn = sample.trials().size();
         addTo(raw, sample.total(rawColumn, scale));
         addTo(counted, sample.total(trial, scale));
-        Releases releases = new Releases(sample.trials().get(trial), scale);
+        Releases releases = new Releases(sample.trials().get(trial), scale).knowing(day.knownKeys());
         for (int position = 0; position < sample.keys().size(); position++) {
             RegionSample.Key key = sample.keys().get(position);
             long[] exact = sample.total(position, trial, scale);
-            int first = releases.mayList(exact[MINUTES - 1]) ? releases.publish(key.key(), exact) : MINUTES;
+            int first = releases.mayList(key.key(), exact[MINUTES - 1]) ? releases.publish(key.key(), exact) : MINUTES;
             if (first < MINUTES) {
                 long[] ofKey = sample.total(position, rawColumn, scale);
                 counts.add(ofKey, key.weight(), first, releases.counts());
-                estimates.add(ofKey, key.weight(), first, releases.estimates(0, first));
+                estimates.add(ofKey, key.weight(), first, releases.estimates(0, first, UsefulShare.QUICK_STEP));
                 listed += key.weight();
             }
         }
@@ -89,6 +120,6 @@ public final class RegionByRegion {
     }
 
     private Forecast forecast() {
-        return Forecast.of(parameters, raw, counted, estimates, counts, Math.round(listed));
+        return Forecast.of(day.calibration().parameters(), raw, counted, estimates, counts, Math.round(listed));
     }
 }

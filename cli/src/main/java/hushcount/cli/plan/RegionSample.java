@@ -1,8 +1,6 @@
 package hushcount.cli.plan;
 
 import hushcount.formats.Minutes;
-import hushcount.generator.Model;
-import hushcount.privacy.Calibration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,14 +37,13 @@ final class RegionSample {
     /** By minute, then the same. */
     private final long[] ofAll;
 
-    /** Runs the day of so many of these listeners, evenly spread. */
-    RegionSample(Model model, int[] listeners, int size, List<Calibration> settings, long seed) {
-        Population population = new Some(model, listeners, size);
+    /** Runs the day. */
+    RegionSample(Population population, List<PlannedDay> settings, long seed) {
         trials = settings.stream()
-                .map(setting -> new Trial(setting, population, seed))
+                .map(setting -> setting.trial(population, seed))
                 .toList();
-        int pilot = Math.clamp((long) (PILOT_EVENTS / model.shape().eventsPerListener()), 1, size);
-        keys = choose(new Some(model, listeners, pilot));
+        long pilot = (long) PILOT_EVENTS * population.listeners() / Math.max(1, population.approximateEvents());
+        keys = choose(new Audience.EvenlySpread(population, Math.clamp(pilot, 1, population.listeners())));
         IntStream.range(0, keys.size()).forEach(position -> positions.put(Diary.mix(keys.get(position).key), position));
         ofKeys = new AtomicIntegerArray(keys.size() * MINUTES * columns());
         ofAll = new long[MINUTES * columns()];
@@ -126,24 +123,5 @@ final class RegionSample {
         Arrays.setAll(counts, minute -> ofKeys.getPlain(position * ofAll.length + minute * columns() + trial));
         Simulation.accumulate(counts, scale);
         return counts;
-    }
-
-    @SuppressWarnings("ArrayRecordComponent") // Never compared for equality.
-    private record Some(Model model, int[] among, int listeners) implements Population {
-        @Override
-        public int groups() {
-            return 1;
-        }
-
-        @Override
-        public int groupOf(long key) {
-            return 0;
-        }
-
-        @Override
-        public Reader reader() {
-            Reader all = new GeneratedPopulation(model).reader();
-            return (listener, diary) -> all.read(among[(int) ((listener + 0.5) * among.length / listeners)], diary);
-        }
     }
 }

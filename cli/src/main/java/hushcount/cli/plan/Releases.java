@@ -6,6 +6,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What analysts would read of a trial's keys, from the product's own noise, listing and estimates. One per thread. */
 public final class Releases {
@@ -34,10 +36,18 @@ public final class Releases {
     private final int keyIndex;
     private final Calibration calibration;
     private final Publisher publisher;
-    private final long[] thresholds;
+    /** By the step of a key's price, and then by minute. */
+    private final Map<Integer, long[]> thresholds = new HashMap<>();
+
     private final long leastListable;
-    /** By group, made when first needed, and last over everyone. */
-    private final Map<Group, Estimator> estimators = new HashMap<>();
+    /** The least noise in a minute in which known keys are tested. */
+    private final double quietestTest;
+
+    private int priceStep;
+
+    private @Nullable Estimator everyones;
+    /** An estimator that has read a whole day takes several MB, so only one group's is kept. */
+    private Map.@Nullable Entry<Integer, Estimator> ofLatestGroup;
 
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
@@ -47,13 +57,10 @@ public final class Releases {
 
     private int[] latestMinutes = {};
     private int readableFrom;
-    private boolean preferred;
-
-    private record Group(int number, boolean preferred) {}
 
     /** Gives exact running tallies as {@link Trial#tally} does, in a new array. */
     interface TallySource {
-        long[] tally(int firstGroup, int endGroup, int series, double scale);
+        long[] tally(int firstGroup, int endGroup, int tier, double scale);
     }
 
     public Releases(Simulation simulation, Trial trial) {
@@ -64,9 +71,9 @@ public final class Releases {
         this(trial, simulation.indexOf(trial), simulation.groups(), simulation.scale(), tallySource);
     }
 
-    /** For keys of one group whose exact counts the caller has kept itself. */
+    /** For keys whose exact counts the caller has kept itself. */
     Releases(Trial trial, double scale) {
-        this(trial, -1, 1, scale, trial::tally);
+        this(trial, -1, trial.groups(), scale, trial::tally);
     }
 
     private Releases(Trial trial, int bounding, int groups, double scale, TallySource tallySource) {
@@ -77,14 +84,25 @@ public final class Releases {
         this.bounding = bounding;
         keyIndex = trial.keyIndex();
         calibration = trial.plan().calibration();
-        publisher = new Publisher(trial.plan());
-        thresholds = IntStream.range(0, MINUTES)
-                .mapToLong(minute -> calibration.threshold(keyIndex, minute))
-                .toArray();
-        leastListable = IntStream.range(0, MINUTES)
-                .mapToLong(minute -> thresholds[minute] - (long) (5 * calibration.stddev(keyIndex, minute)))
+        publisher = new Publisher(trial.plan(), trial.prices());
+        quietestTest = IntStream.range(0, MINUTES)
+                .map(KnownKeys::nextTest)
+                .distinct()
+                .mapToDouble(minute -> calibration.stddev(keyIndex, minute))
                 .min()
                 .orElseThrow();
+        leastListable = IntStream.range(0, MINUTES)
+                .mapToLong(minute -> thresholdsAt(0)[minute] - (long) (5 * calibration.stddev(keyIndex, minute)))
+                .min()
+                .orElseThrow();
+    }
+
+    private long[] thresholdsAt(int step) {
+        return thresholds.computeIfAbsent(
+                step,
+                _ -> IntStream.range(0, MINUTES)
+                        .mapToLong(minute -> calibration.threshold(keyIndex, step, minute))
+                        .toArray());
     }
 
     /** Gives the day these {@link KnownKeys}, each with its threshold in standard deviations. */
@@ -95,11 +113,14 @@ public final class Releases {
 
     /** False if listing the key would take noise of five standard deviations. */
     public boolean mayList(KeyDay key) {
-        return mayList(key.total()) || knownKeys.containsKey(key.key());
+        return mayList(key.key(), key.total());
     }
 
-    boolean mayList(long total) {
-        return total >= leastListable;
+    boolean mayList(long key, long total) {
+        double ofNoise = Prices.noiseFactor(trial.priceStepOf(key));
+        Double deviations = knownKeys.get(key);
+        return (double) total
+                >= ofNoise * (deviations == null ? (double) leastListable : (deviations - 5) * quietestTest);
     }
 
     /** Publishes the key's day, and returns the minute from which it is listed, or 1440. */
@@ -108,7 +129,8 @@ public final class Releases {
     }
 
     int publish(long key, long[] exact) {
-        preferred = trial.prefers(key);
+
+        priceStep = trial.priceStepOf(key);
         latestMinutes = new int[0];
         latestWaypoints = Waypoints.NONE;
         int listed = publishAndList(key, exact);
@@ -118,6 +140,7 @@ public final class Releases {
 
     private int publishAndList(long key, long[] exact) {
         byte[] name = trial.nameOf(key);
+        long[] byMinute = thresholdsAt(priceStep);
         System.arraycopy(exact, 0, counts, 0, MINUTES);
         publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, counts);
         Double deviations = knownKeys.get(key);
@@ -127,7 +150,7 @@ public final class Releases {
                     && exact[minute] >= publisher.knownKeyBar(name, minute, deviations)) {
                 return minute;
             }
-            if (counts[minute] >= thresholds[minute]
+            if (counts[minute] >= byMinute[minute]
                     && publisher.firstListed(name, 0, name.length, minute, minute, exact[minute]) == minute) {
                 return minute;
             }
@@ -135,13 +158,19 @@ public final class Releases {
         return MINUTES;
     }
 
+    /** Of the key last published. */
     public double stddev(int minute) {
-        return calibration.stddev(0, minute);
+        return calibration.stddev(0, minute) * Prices.noiseFactor(priceStep);
     }
 
     /** As {@link Estimator#mostRefusedShare}, over everyone. */
     public OptionalDouble mostRefusedShare(int minute) {
         return estimatorOf(groups).mostRefusedShare(minute);
+    }
+
+    /** As {@link Estimator#countedEvents}, over everyone. */
+    OptionalDouble countedEvents(int minute) {
+        return estimatorOf(groups).countedEvents(minute);
     }
 
     /** By minute, the counts of the key last published. */
@@ -151,15 +180,16 @@ public final class Releases {
 
     /** By minute from {@code first} on, the estimates of the key last published; its counts if there are none. */
     public long[] estimates(KeyDay key, int first) {
-        return estimates(key.group(), first);
+        return estimates(key.group(), first, 1);
     }
 
-    long[] estimates(int group, int first) {
+    /** Fills in only the minutes that a {@link UsefulShare} with this step scores. */
+    long[] estimates(int group, int first, int step) {
         if (!calibration.parameters().estimation().enabled()) {
             return counts;
         }
         Estimator estimator = estimatorFor(group);
-        for (int minute = first; minute < MINUTES; minute++) {
+        for (int minute = MINUTES - 1; minute >= first; minute -= step) {
             Estimate estimate = total(estimator, minute);
             estimates[minute] = estimate.withheld() ? WITHHELD : estimate.value();
         }
@@ -191,24 +221,28 @@ public final class Releases {
 
     private Estimator estimatorFor(int groupOfKey) {
         Parameters parameters = calibration.parameters();
-        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups);
+        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups)
+                .atPrice(priceStep);
     }
 
     private Estimator estimatorOf(int group) {
-        Estimator estimator = estimators.get(new Group(group, preferred));
-        if (estimator == null) {
-            estimator = group == groups
-                    ? Estimators.ofEveryone(calibration, 0, keyIndex, tallies(0, group, List.of()), activity())
-                    : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
-            estimators.put(new Group(group, preferred), estimator);
+        if (everyones == null) {
+            everyones = Estimators.ofEveryone(calibration, 0, keyIndex, tallies(0, groups, List.of()), activity());
         }
-        return estimator;
+        if (group == groups) {
+            return everyones;
+        }
+        if (ofLatestGroup == null || ofLatestGroup.getKey() != group) {
+            ofLatestGroup =
+                    Map.entry(group, everyones.ofGroup(tallies(group, group + 1, List.of(Integer.toString(group)))));
+        }
+        return ofLatestGroup.getValue();
     }
 
     private Estimator.Published tallies(int firstGroup, int endGroup, List<String> name) {
         return published(
-                Tallies.keys(calibration.parameters(), keyIndex, name, preferred),
-                tier -> tallySource.tally(firstGroup, endGroup, trial.series(tier, preferred), scale));
+                Tallies.keys(calibration.parameters(), keyIndex, name),
+                tier -> tallySource.tally(firstGroup, endGroup, tier, scale));
     }
 
     private Estimator.Published activity() {

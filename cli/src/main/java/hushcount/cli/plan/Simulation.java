@@ -129,6 +129,9 @@ public final class Simulation {
     private final class Pass {
         private final int[][] totals = new int[boundings.size() + 1][population.groups() * MINUTES];
         private final LongStream.Builder[] followed = new LongStream.Builder[PARTITIONS];
+        /** A partition has keys of one group only, so that a reader needs one group's estimator at a time. */
+        private final int partitionsOfGroup = PARTITIONS / population.groups();
+
         private int[] cells = {};
         private int[] keyStates = {};
         private boolean[] counted = {};
@@ -163,7 +166,8 @@ public final class Simulation {
             for (int event = 0; event < size; event++) {
                 long id = sample.idOf(diary.key(event));
                 if (id >= 0) {
-                    followed[(int) id % PARTITIONS].add(id << KeyDay.ID_SHIFT
+                    followed[population.groupOf(diary.key(event)) * partitionsOfGroup + (int) id % partitionsOfGroup]
+                            .add(id << KeyDay.ID_SHIFT
                             | (long) diary.minute(event) << KeyDay.MINUTE_SHIFT
                             | verdicts[event]);
                 }

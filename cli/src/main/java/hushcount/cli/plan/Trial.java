@@ -12,7 +12,7 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.Rise;
 import hushcount.privacy.RiseChooser;
@@ -28,7 +28,10 @@ import java.util.stream.IntStream;
 /** The product's own caps under one setting, as a bounding of the keys that a {@link Population} follows. */
 public final class Trial implements Bounding {
     private final DayPlan plan;
-    private final PreferredKeys.Filter preferences;
+    private final Prices prices;
+
+    /** By a hash of a key: the key plus one, above its step. It spares most events the making of their key's name. */
+    private final AtomicLongArray knownSteps;
 
     @SuppressWarnings("ThreadLocalUsage") // One for each of the simulation's workers.
     private final ThreadLocal<Admission> admissions;
@@ -37,7 +40,7 @@ public final class Trial implements Bounding {
 
     /** Of the main key and the followed one, the indexes of those with exact charges. */
     private final int[] exactKeys;
-    /** By group, then {@link #series}, then minute. */
+    /** By group, then tier, then minute. */
     private final AtomicLongArray tallies;
 
     /** By position among {@link RiseChooser#keys}, which begin with the levels of activity, and then by minute. */
@@ -50,7 +53,13 @@ public final class Trial implements Bounding {
     }
 
     public Trial(Calibration calibration, Population population, long seed) {
-        preferences = calibration.preferences();
+        this(calibration, Prices.NONE, population, seed);
+    }
+
+    /** With prices, the population must follow the main key. */
+    public Trial(Calibration calibration, Prices prices, Population population, long seed) {
+        this.prices = prices;
+        knownSteps = new AtomicLongArray(prices.isEmpty() ? 0 : 1 << 20);
         plan = new DayPlan(
                 0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
         admissions = ThreadLocal.withInitial(() -> new Admission(plan.calibration()));
@@ -59,7 +68,7 @@ public final class Trial implements Bounding {
                 .distinct()
                 .filter(key -> calibration.parameters().capsOf(key).repeats() == Repeats.EXACT)
                 .toArray();
-        tallies = new AtomicLongArray(2 * tiers() * population.groups() * MINUTES);
+        tallies = new AtomicLongArray(tiers() * population.groups() * MINUTES);
     }
 
     public DayPlan plan() {
@@ -70,13 +79,12 @@ public final class Trial implements Bounding {
         return population.keyIndex();
     }
 
-    int tiers() {
-        return TallyRule.tiers(plan.calibration().versions());
+    int groups() {
+        return population.groups();
     }
 
-    /** The number of a tier's tally, of preferred keys or of the others. */
-    int series(int tier, boolean preferred) {
-        return preferred ? tiers() + tier : tier;
+    int tiers() {
+        return TallyRule.tiers(plan.calibration().versions());
     }
 
     /** What the product calls a key that is followed. */
@@ -84,12 +92,21 @@ public final class Trial implements Bounding {
         return KeyCodec.encode(keyIndex(), population.valuesOf(key));
     }
 
-    boolean prefers(long key) {
-        if (preferences.isEmpty()) {
-            return false;
+    public Prices prices() {
+        return prices;
+    }
+
+    int priceStepOf(long key) {
+        if (prices.isEmpty()) {
+            return 0;
         }
-        byte[] name = nameOf(key);
-        return preferences.contains(name, 0, name.length);
+        int place = (int) Diary.mix(key) & (knownSteps.length() - 1);
+        long cached = knownSteps.getOpaque(place);
+        if (cached / Prices.STEPS != key + 1) {
+            cached = (key + 1) * Prices.STEPS + prices.stepOf(nameOf(key));
+            knownSteps.setOpaque(place, cached);
+        }
+        return (int) (cached % Prices.STEPS);
     }
 
     @Override
@@ -110,9 +127,9 @@ public final class Trial implements Bounding {
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
             for (CountedPlays plays : exact) {
-                plays.showTo(admission, event);
+                plays.showTo(admission, event, priceStepOf(diary.key(event)));
             }
-            admission.preferred = prefers(diary.key(event));
+
             recorder.minute = minute;
             recorder.ownMinute = diary.ownMinute(event);
             recorder.key = diary.key(event);
@@ -140,7 +157,7 @@ public final class Trial implements Bounding {
         @Override
         public void tally(int keyIndex, int tier) {
             if (keyIndex == keyIndex()) {
-                tallies.incrementAndGet(cell(population.groupOf(key), series(tier, prefers(key)), minute));
+                tallies.incrementAndGet(cell(population.groupOf(key), tier, minute));
             }
         }
 
@@ -171,7 +188,7 @@ public final class Trial implements Bounding {
     }
 
     /** A rise changes no earlier minute, so the day is run again after each one that it calls for. */
-    private static Trial run(Calibration day, Population population, double scale, long seed) {
+    static Trial run(Calibration day, Population population, double scale, long seed) {
         Trial trial = new Trial(day, population, seed);
         population.forEachDiary(
                 () -> trial, (_, diary) -> trial.bound(diary, new int[diary.size()], new boolean[diary.size()]));
@@ -184,7 +201,7 @@ public final class Trial implements Bounding {
         if (plan.calibration().parameters().caps().largestRise() == 1) {
             return Optional.empty();
         }
-        Publisher publisher = new Publisher(plan);
+        Publisher publisher = new Publisher(plan, prices);
         List<byte[]> keys = RiseChooser.keys();
         long[][] series = new long[keys.size()][];
         for (int position = 0; position < series.length; position++) {
@@ -212,7 +229,7 @@ public final class Trial implements Bounding {
         if (!plan.calibration().parameters().caps().selfSet()) {
             return plan.calibration().parameters();
         }
-        Publisher publisher = new Publisher(plan);
+        Publisher publisher = new Publisher(plan, prices);
         List<byte[]> keys = Activity.keys();
         List<Long> published = IntStream.range(0, keys.size())
                 .mapToObj(level -> publisher.publish(
@@ -242,16 +259,16 @@ public final class Trial implements Bounding {
         return counts;
     }
 
-    private int cell(int group, int series, int minute) {
-        return (2 * tiers() * group + series) * MINUTES + minute;
+    private int cell(int group, int tier, int minute) {
+        return (tiers() * group + tier) * MINUTES + minute;
     }
 
-    /** One {@link #series}' exact running tally over the groups from {@code first} up to {@code end}. */
-    long[] tally(int first, int end, int series, double scale) {
+    /** One tier's exact running tally over the groups from {@code first} up to {@code end}. */
+    long[] tally(int first, int end, int tier, double scale) {
         long[] counts = new long[MINUTES];
         for (int group = first; group < end; group++) {
             for (int minute = 0; minute < MINUTES; minute++) {
-                counts[minute] += tallies.get(cell(group, series, minute));
+                counts[minute] += tallies.get(cell(group, tier, minute));
             }
         }
         Simulation.accumulate(counts, scale);

@@ -126,6 +126,10 @@ class OfflineIT {
         assertWritten("unnamed");
         replayDays("named", "--from", "2026-03-05", "--to", "2026-03-05");
         assertWritten("named", "2026-03-05");
+        assertThat(work.resolve("named/replay.json"))
+                .content()
+                .contains("\"known_keys\":false")
+                .doesNotContain("\"known_keys\":true");
     }
 
     @Test

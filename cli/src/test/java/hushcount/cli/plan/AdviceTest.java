@@ -62,6 +62,15 @@ class AdviceTest {
                 .satisfiesExactly(
                         first -> assertThat(first).isBetween(0.05, 0.35),
                         settled -> assertThat(settled).isBetween(0.05, 0.35));
+        assertThat(report.columns())
+                .hasEntrySatisfying("first day", first -> {
+                    assertThat(first.parameters().caps().points()).isEqualTo(240);
+                    assertThat(first.calibration().rises()).isNotEmpty();
+                })
+                .hasEntrySatisfying("current", settled -> {
+                    assertThat(settled.parameters().caps().points()).isBetween(1000, 6000);
+                    assertThat(settled.parameters().caps().largestRise()).isEqualTo(1);
+                });
         assertThat(report.findings()).anyMatch(finding -> finding.contains("caps.expected_events"));
     }
 

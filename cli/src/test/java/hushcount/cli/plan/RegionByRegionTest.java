@@ -34,7 +34,13 @@ class RegionByRegionTest {
         Forecast whole =
                 Forecast.of(new GeneratedPopulation(model), 1, settings, 1).getFirst();
         Forecast measured = RegionByRegion.measure(
-                        model, 1e9, settings.stream().map(Calibration::of).toList(), 1)
+                        model,
+                        1e9,
+                        settings.stream()
+                                .map(Calibration::of)
+                                .map(PlannedDay::first)
+                                .toList(),
+                        1)
                 .getFirst();
 
         assertThat(measured.cappedShare()).isCloseTo(whole.cappedShare(), withinPercentage(20));

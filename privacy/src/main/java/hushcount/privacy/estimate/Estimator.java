@@ -25,6 +25,16 @@ public interface Estimator {
         return OptionalDouble.empty();
     }
 
+    /** The day's counted events so far, without the noise taken out. Empty if the tallies cannot tell them. */
+    default OptionalDouble countedEvents(int minute) {
+        return OptionalDouble.empty();
+    }
+
+    /** This estimator for the group's keys of this step among the day's {@code Prices}. Only days that can have prices have other steps than 0. */
+    default Estimator atPrice(int step) {
+        return this;
+    }
+
     /** From the estimator over everyone, that of the group with these tallies. */
     Estimator ofGroup(Published groups);
 }

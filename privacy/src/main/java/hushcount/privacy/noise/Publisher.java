@@ -3,6 +3,7 @@ package hushcount.privacy.noise;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
@@ -33,7 +34,10 @@ public final class Publisher {
     private final Gaussians gaussians;
     private final TreeNoise tree;
     private final Map<List<Double>, TreeNoise> smallTrees = new HashMap<>();
+    private final Prices prices;
     private final long[][] thresholds;
+    /** The main key's by the step of its price, made when first needed. A day with prices has no rises. */
+    private final long[] @Nullable [] pricedThresholds = new long[Prices.STEPS][];
     /** By key index: before a rise, rounded noise is larger with a chance under 2⁻¹⁹⁰. */
     private final long[] largestNoise;
 
@@ -44,7 +48,20 @@ public final class Publisher {
     /** That of the key whose noise was derived last; null for the day's own tree. */
     private @Nullable Timetable timetable;
 
+    /** That key's step among the {@link Prices}. */
+    private int priceStep;
+
+    /** For a day without prices. */
     public Publisher(DayPlan plan) {
+        this(plan, Prices.NONE);
+    }
+
+    /** Takes the table that the plan names. */
+    public Publisher(DayPlan plan, Prices prices) {
+        if (prices.isEmpty() != (plan.calibration().prices() == null)) {
+            throw new IllegalArgumentException("a day's values must be published under the prices that its plan names");
+        }
+        this.prices = prices;
         calibration = plan.calibration();
         salts = Salts.NONE.withRises(calibration.rises());
         day = plan.day();
@@ -73,6 +90,17 @@ public final class Publisher {
                 thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
             }
         }
+    }
+
+    private long[] thresholdsOf(int keyIndex, int step) {
+        long[] byMinute = step == 0 ? thresholds[keyIndex] : pricedThresholds[step];
+        if (byMinute == null) {
+            byMinute = IntStream.range(0, Tree.MINUTES)
+                    .mapToLong(minute -> calibration.threshold(keyIndex, step, minute))
+                    .toArray();
+            pricedThresholds[step] = byMinute;
+        }
+        return byMinute;
     }
 
     /** Uses these salts, and their rises in place of the plan's, from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
@@ -119,7 +147,7 @@ public final class Publisher {
                             .toArray();
             gaussians.select(key, 0, key.length, Rise.factorOf(rises, period));
             tree.derive(gaussians, salts, inPeriod, unscaled);
-            double scale = calibration.scale(keyIndex, period);
+            double scale = calibration.scale(keyIndex, period) * Prices.noiseFactor(prices.stepOf(key));
             for (int i = 0; i < minutes.length; i++) {
                 counts[i] += minutes[i] < first ? 0 : Math.round(scale * unscaled[inPeriod[i]]);
             }
@@ -137,7 +165,7 @@ public final class Publisher {
         }
         deriveNoise(key, offset, length, first, last);
         for (int minute = first; minute <= last; minute++) {
-            if (shows(minute) && exactCount + noise[minute] >= thresholds[keyIndex][minute]) {
+            if (shows(minute) && exactCount + noise[minute] >= thresholdsOf(keyIndex, priceStep)[minute]) {
                 return minute;
             }
         }
@@ -160,10 +188,11 @@ public final class Publisher {
         if (noisy) {
             deriveNoise(key, offset, length, first, last);
         }
+        long[] ofKey = thresholdsOf(keyIndex, noisy ? priceStep : 0);
         long bar = Long.MAX_VALUE;
         for (int minute = first; minute <= last; minute++) {
             if (!noisy || shows(minute)) {
-                bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
+                bar = Math.min(bar, ofKey[minute] - (noisy ? noise[minute] : 0));
             }
         }
         return Math.max(bar, calibration.floor(keyIndex));
@@ -174,7 +203,8 @@ public final class Publisher {
      * the outcome follows from the published count alone. It is as secret as the noise.
      */
     public long knownKeyBar(byte[] key, int minute, double deviations) {
-        return calibration.knownKeyThreshold(KeyCodec.keyIndex(key, 0), minute, deviations)
+        return calibration.knownKeyThreshold(
+                        KeyCodec.keyIndex(key, 0), minute, deviations * Prices.noiseFactor(prices.stepOf(key)))
                 - publish(key, 0, key.length, minute, 0);
     }
 
@@ -187,6 +217,7 @@ public final class Publisher {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
         int keyIndex = KeyCodec.keyIndex(key, offset);
         timetable = calibration.timetable(day, key, offset, length);
+        priceStep = prices.stepOf(key, offset, length);
         if (timetable != null) {
             gaussians.select(key, offset, length);
             deriveByLeaf(timetable, calibration.scale(keyIndex), first, last);
@@ -200,7 +231,7 @@ public final class Publisher {
             int through = Math.min(last, Rise.lastMinuteOf(rises, period));
             gaussians.select(key, offset, length, Rise.factorOf(rises, period));
             tree.derive(gaussians, salts, Math.min(from, through), through, unscaled);
-            double scale = calibration.scale(keyIndex, period);
+            double scale = calibration.scale(keyIndex, period) * Prices.noiseFactor(priceStep);
             for (int minute = from; minute <= through; minute++) {
                 noise[minute] = carried + Math.round(scale * unscaled[minute]);
             }

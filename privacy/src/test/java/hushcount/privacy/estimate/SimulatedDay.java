@@ -8,6 +8,7 @@ import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
+import hushcount.privacy.PlayHistory;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  * audience. A key has a fixed share of everyone's events, all day or in some hours.
  */
 public final class SimulatedDay {
+    private static final PlayHistory NO_PLAYS = new PlayHistory();
     private static final int SAMPLE = 4000;
     private static final double KEY_SHARE = 0.001;
     private static final double ACTIVITY_SPREAD = 0.7;
@@ -115,28 +117,35 @@ public final class SimulatedDay {
             long hash = random.nextLong();
             double gap =
                     MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
-            admission.keyStates[0] = 0;
-            var hitState = admission.keyStates[0];
+            PlayHistory hits = new PlayHistory();
             for (double time = hours.start + random.nextDouble(gap); time < hours.end; time += gap) {
                 int minute = (int) time;
                 if (minute >= hours.pauseStart && minute < hours.pauseEnd) {
                     continue;
                 }
                 boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
-                admission.keyStates[0] = hit ? hitState : 0;
+                admission.setPlays(0, hit ? hits : NO_PLAYS, minute, 0);
                 (hit ? allLooped : all)[minute]++;
-                (hit ? countedLooped : counted)[minute] += additions.offer(admission, minute, random.nextLong(), hash);
-                hitState = hit ? admission.keyStates[0] : hitState;
+                if (additions.offer(admission, minute, random.nextLong(), hash) != 0) {
+                    (hit ? countedLooped : counted)[minute]++;
+                    if (hit) {
+                        hits.add(minute);
+                    }
+                }
             }
         }
         for (int bot = 0; bot < bots; bot++) {
             Arrays.fill(admission.capStates, 0);
-            admission.keyStates[0] = 0;
+            PlayHistory hits = new PlayHistory();
             long hash = random.nextLong();
             for (long play = 0; play < loops; play++) {
                 int minute = (int) (play * MINUTES / loops);
                 allLooped[minute]++;
-                countedLooped[minute] += additions.offer(admission, minute, random.nextLong(), hash);
+                admission.setPlays(0, hits, minute, 0);
+                if (additions.offer(admission, minute, random.nextLong(), hash) != 0) {
+                    countedLooped[minute]++;
+                    hits.add(minute);
+                }
             }
         }
         publisher = new Publisher(new DayPlan(Fixtures.DAY + draw, calibration, Fixtures.SECRET));

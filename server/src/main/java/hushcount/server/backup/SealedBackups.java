@@ -141,7 +141,9 @@ public final class SealedBackups implements DayBackups {
             }
             Part part = parse(file);
             if (part.shard() == PLAN) {
-                restorePlan(upload.caller().name(), openJson(upload, in, ClosedDay.class));
+                restorePlan(
+                        upload.caller().name(),
+                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()));
             } else {
                 View view = await(controller.freshView());
                 closedDay(part, view);
@@ -203,7 +205,7 @@ public final class SealedBackups implements DayBackups {
     private InputStream read(Part part, View view) throws IOException {
         Day day = closedDay(part, view);
         if (part.shard() == PLAN) {
-            return new ByteArrayInputStream(Json.write(new ClosedDay(day)));
+            return new ByteArrayInputStream(Json.write(PlanFile.of(day, catalogues.store())));
         }
         return archives.export(view, part.day(), part.shard());
     }

@@ -15,6 +15,9 @@ public interface CatalogueStore extends LocalFiles {
     /** Throws {@link hushcount.server.admin.Refusal} if a draft that has grown to this size must not go on. */
     void requireRoom(long bytes);
 
+    /** Blocks until most of the controller's nodes have a file with these bytes, which a restored plan is about to name. */
+    void share(byte[] content) throws IOException;
+
     /**
      * Blocks until the change would survive the loss of any node. Throws {@link hushcount.server.admin.Refusal}.
      *

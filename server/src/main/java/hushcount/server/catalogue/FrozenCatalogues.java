@@ -13,10 +13,21 @@ public final class FrozenCatalogues {
     private record Opened(CheckedFile content, int day, List<KeySpec> keys, Credits credits) {}
 
     private final LocalFiles files;
+    private final PriceTables priceTables;
     private final List<Opened> opened = new ArrayList<>();
 
     public FrozenCatalogues(LocalFiles files) {
+        this(files, files);
+    }
+
+    public FrozenCatalogues(LocalFiles files, PriceTables priceTables) {
         this.files = files;
+        this.priceTables = priceTables;
+    }
+
+    /** The other files that a day's rules can name. */
+    public PriceTables priceTables() {
+        return priceTables;
     }
 
     /** Empty until this node has a sound copy of the file. */

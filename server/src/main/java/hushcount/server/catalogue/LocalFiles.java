@@ -1,9 +1,15 @@
 package hushcount.server.catalogue;
 
+import hushcount.privacy.Prices;
 import java.util.Optional;
 
 /** This node's copies of the {@link SharedFiles}. */
-public interface LocalFiles {
+public interface LocalFiles extends PriceTables {
     /** Empty until a sound copy is here. It never blocks. */
     Optional<CheckedFile> content(String id);
+
+    @Override
+    default Optional<Prices> priceTable(String file) {
+        return Optional.empty();
+    }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.catalogue;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Prices;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
 
     /** A file outlives its naming by this long, for the readers of an older view and for a change that is under way. */
     private static final Duration GRACE = Duration.ofMinutes(10);
+
+    /** The prices of closed days are checked this often, and so many at a time, so that a new day's files need not wait for them. */
+    private static final Duration BETWEEN_CHECKS_OF_PRICES = Duration.ofHours(6);
+
+    private static final int PRICE_TABLES_PER_STEP = 32;
 
     /** A cell's heads may still be copying the file themselves. */
     private static final int TRIES_WITHIN_CELL = 5;
@@ -69,6 +76,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private final FileCopier copier;
     private final DiskGuard disk;
     private final Worker worker;
+    private final StoredPrices prices = new StoredPrices(this::pathOf);
     private final Map<String, CheckedFile> held = new ConcurrentHashMap<>();
     private final Map<String, Long> wantedNanos = new ConcurrentHashMap<>();
     /** Those that the view has named since they were last offered, so that no change that is under way needs them. */
@@ -77,6 +85,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, Integer> misses = new HashMap<>();
     private final AtomicLong draftCount = new AtomicLong();
+    private long pricesDoubtedNanos;
     private volatile List<String> followed = List.of();
 
     public SharedFiles(
@@ -93,6 +102,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         Directories.create(drafts);
         copier.serve(KIND, id -> new FileCopier.Offer(root, List.of(pathOf(id))));
         peers.register(PeerMethod.KEEP_SHARED_FILE, this::keep);
+        pricesDoubtedNanos = env.nanoTime();
         worker = new Worker(env, "shared-files", this::followView);
         views.onChange(() -> {
             View view = views.current();
@@ -106,6 +116,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     @Override
     public Optional<CheckedFile> content(String id) {
         return Optional.ofNullable(held.get(id)).filter(file -> !file.isDamaged());
+    }
+
+    @Override
+    public Optional<Prices> priceTable(String file) {
+        return prices.table(file);
     }
 
     /** The listener must not block. */
@@ -124,6 +139,16 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         CheckedFile content = open(draft);
         hold(draft, content);
         return content.id();
+    }
+
+    /** The same for a small file's bytes. */
+    public String add(byte[] content) throws IOException {
+        Path draft = draft();
+        try {
+            return add(Files.write(draft, content));
+        } finally {
+            Files.deleteIfExists(draft);
+        }
     }
 
     /** Completes once that node has synced a copy of a file that is here. */
@@ -185,25 +210,51 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         }
         List<String> named = view.sharedFiles();
         followed = named;
-        misses.keySet().retainAll(named);
+
         for (String id : named) {
             Need need = needOf(id, view);
             inspect(id, need);
-            boolean here = content(id).isPresent()
-                    || load(id)
-                    || holders(view, id).stream().anyMatch(node -> fetch(id, node, need));
-            if (!here && misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
-                LOG.warn(
-                        "No node that answers has the shared file {}, or this disk has no room for it. Releases or reads may wait.",
-                        id);
-            }
+            noteWhether(content(id).isPresent() || load(id) || fetchFromAny(view, id, need), id);
         }
         onceNamed.addAll(named);
+        List<String> ofClosedDays =
+                view.priceTables().filter(id -> !named.contains(id)).toList();
+        keepPriceTables(view, ofClosedDays);
+        Set<String> kept = Stream.concat(named.stream(), ofClosedDays.stream()).collect(Collectors.toSet());
+        misses.keySet().retainAll(kept);
         // A controller that was rolled back may have forgotten a file.
         if (!view.progress().halted()) {
-            deleteAllBut(Set.copyOf(named));
+            deleteAllBut(kept);
         }
         return REST;
+    }
+
+    /** A closed day cannot be read without its prices. There may be thousands of such files, so they are not mapped. */
+    private void keepPriceTables(View view, List<String> tables) {
+        if (env.nanoTime() - pricesDoubtedNanos > BETWEEN_CHECKS_OF_PRICES.toNanos()) {
+            pricesDoubtedNanos = env.nanoTime();
+            prices.doubtAll();
+        }
+        List<String> doubted = new ArrayList<>(tables);
+        doubted.removeIf(prices::wasSound);
+        // Some that no node can give must not keep the others waiting.
+        Collections.shuffle(doubted, env.random());
+        for (String id : doubted.subList(0, Math.min(doubted.size(), PRICE_TABLES_PER_STEP))) {
+            noteWhether(prices.check(id) || fetchFromAny(view, id, Need.RELEASES), id);
+        }
+        tables.forEach(this::release);
+    }
+
+    private boolean fetchFromAny(View view, String id, Need need) {
+        return holders(view, id).stream().anyMatch(node -> fetch(id, node, need));
+    }
+
+    private void noteWhether(boolean isHere, String id) {
+        if (!isHere && misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
+            LOG.warn(
+                    "No node that answers has the shared file {}, or this disk has no room for it. Releases or reads may wait.",
+                    id);
+        }
     }
 
     /** Afterwards the file has content here only if it is on the disk. One that has lost its name is written anew. */

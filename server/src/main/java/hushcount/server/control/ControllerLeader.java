@@ -261,18 +261,20 @@ final class ControllerLeader {
     private Optional<DayPlan> planOf(int day, long nowMillis) {
         // Both are asked every time, so that their waits run side by side.
         Optional<Parameters> parameters = caps.next(state(), nowMillis);
-        Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), nowMillis);
+        Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), parameters.orElse(null), nowMillis);
         if (parameters.isEmpty() || known.isEmpty()) {
             return Optional.empty();
         }
         return catalogues.next(state(), nowMillis).map(frozen -> {
-            Parameters chosen =
-                    frozen.applyTo(parameters.get(), state().policy().settings().watch());
+            Parameters chosen = frozen.applyTo(
+                    parameters.get().priced(known.get().meanPrice()),
+                    state().policy().settings().watch());
             return new DayPlan(
                             day,
-                            Calibration.of(chosen).preferring(known.get().preferred()),
+                            Calibration.of(chosen).withPrices(known.get().prices()),
                             DaySecret.generate(env.secureRandom()),
                             known.get().file())
+                    .withListingLadder(known.get().ladder())
                     .withCatalogue(
                             chosen.needCatalogue() && frozen.catalogue().rows() > 0
                                     ? frozen.catalogue().id()

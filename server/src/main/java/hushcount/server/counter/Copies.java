@@ -1,6 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.env.Environment;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.OpenArchives;
 import hushcount.server.counter.copy.ShardCopy;
@@ -33,6 +34,7 @@ final class Copies implements AutoCloseable {
     private final String self;
     private final KeyHasher hasher;
     private final ShardCopy.KnownKeySource knownKeys;
+    private final PriceTables priceTables;
     private final Pages pages;
     private final Journal journal;
     private final OpenArchives openArchives = new OpenArchives();
@@ -53,7 +55,8 @@ final class Copies implements AutoCloseable {
             Journal journal,
             String self,
             KeyHasher hasher,
-            ShardCopy.KnownKeySource knownKeys) {
+            ShardCopy.KnownKeySource knownKeys, PriceTables priceTables) {
+ this.priceTables = priceTables;
         this.knownKeys = knownKeys;
         this.env = env;
         restoring = new Semaphore(env.processors());
@@ -95,7 +98,7 @@ final class Copies implements AutoCloseable {
                         shard,
                         new ShardCopy(
                                 new ShardStore(
-                                        shard, directory(shard), hasher, pages, journal, openArchives, restoring),
+                                        shard, directory(shard), hasher, pages, journal, openArchives, restoring, priceTables),
                                 knownKeys));
             }
         }

@@ -70,14 +70,14 @@ public final class CounterService implements AutoCloseable {
         this.views = views;
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
         copies =
-                new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
+                new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard), files);
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);
         server = new ReadServer(
                 env, peers, views, hasher, files, shard -> copies.get(shard).map(ShardCopy::store));
-        reader = new ClusterReader(env, genesis, peers);
+        reader = new ClusterReader(env, genesis, peers, files);
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         Handover handover = new Handover(directory.resolve("handover"), peerFiles, backups);
         handing = new Worker(env, "counter-handover", () -> handOver(handover));

@@ -295,7 +295,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             Loaded state = current();
             JudgedEntry entry = JudgedEntry.decode(bytes);
             Standing before = state.committed.standing();
-            Optional<Committed.Outcome> outcome = state.committed.apply(entry);
+            Optional<Committed.Outcome> outcome = state.committed.apply(
+                    entry, file -> surroundings.catalogues().priceTables().priceTable(file));
             if (outcome.isEmpty()) {
                 return NOT_APPLIED;
             }

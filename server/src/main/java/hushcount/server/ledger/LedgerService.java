@@ -81,7 +81,8 @@ public final class LedgerService implements AutoCloseable {
     private final PeerFeed feed;
     private volatile boolean stopping;
     private volatile LocalFiles sharedFiles = _ -> Optional.empty();
-    private final FrozenCatalogues catalogues = new FrozenCatalogues(id -> sharedFiles.content(id));
+    private final FrozenCatalogues catalogues =
+            new FrozenCatalogues(id -> sharedFiles.content(id), id -> sharedFiles.priceTable(id));
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(

@@ -6,6 +6,7 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
 import hushcount.privacy.RollupRule;
@@ -60,6 +61,11 @@ public final class PrivacyReport {
                 "rises",
                 calibration.rises().stream().map(rise -> describe(day, rise)).toList());
         report.put("known_keys", day.plan().knownKeys() != null);
+        ListingLadder ladder = day.plan().listingLadder();
+        if (ladder != null && day.plan().knownKeys() != null) {
+            report.put("known_key_stddevs", ladder.thresholdWithoutPast());
+        }
+        report.put("mean_price", parameters.caps().meanPrice());
         report.put("paced", parameters.caps().paced());
         report.put("preferred_keys", day.plan().calibration().preferredKeys() != null);
         report.put("cap_rule_version", calibration.versions().capRule());

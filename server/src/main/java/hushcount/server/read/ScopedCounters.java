@@ -4,6 +4,7 @@ import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * @param seen the catalogue within that scope
  */
 record ScopedCounters(CounterReader all, ChartReader charts, Catalogue seen) implements CounterReader, ChartReader {
+    @Override
+    public PriceTables priceTables() {
+        return all.priceTables();
+    }
+
     @Override
     public CompletableFuture<List<KeyCounts>> lookUp(
             Topology topology, Published day, List<byte[]> keys, int[] minutes) {

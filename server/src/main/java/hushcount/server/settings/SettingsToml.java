@@ -31,7 +31,7 @@ public final class SettingsToml {
             "caps.repeats",
             "caps.expected_events",
             "caps.expected_listeners",
-            "caps.prefer_known_keys",
+            "caps.prices",
             "estimate.share",
             "estimate.by",
             "time.lateness",
@@ -75,7 +75,7 @@ public final class SettingsToml {
                 requireNonNullElse(points, WatchList.DEFAULT.points()));
         if ((share != null || points != null) && watch.share() > 0 && !watch.fitsBeside(parameters)) {
             throw new IllegalArgumentException(
-                    "watch.share must be under what the rollups leave for the key, and cannot go with seven rollups or with caps.prefer_known_keys");
+                    "watch.share must be under what the rollups leave for the key, and cannot go with seven rollups");
         }
         return watch;
     }
@@ -127,8 +127,8 @@ public final class SettingsToml {
             addIfGiven(lines, "per_key", selfSetting.perKey());
             addIfGiven(lines, "expected_events", selfSetting.expectedEvents());
             addIfGiven(lines, "expected_listeners", selfSetting.expectedListeners());
-            if (selfSetting.prefersKnownKeys()) {
-                lines.add("prefer_known_keys = true");
+            if (!selfSetting.allowsPrices()) {
+                lines.add("prices = false");
             }
         }
         lines.add("repeats = " + quoted(caps.repeats()));
@@ -205,7 +205,7 @@ public final class SettingsToml {
                 .expecting(
                         table.positiveInteger("expected_events", Caps.MAX_POINTS),
                         table.positiveInteger("expected_listeners", Integer.MAX_VALUE));
-        return table.isOn("prefer_known_keys") ? caps.preferringKnownKeys() : caps;
+        return table.isOff("prices") ? caps.forbiddingPrices() : caps;
     }
 
     private static String fieldsLine(String name, List<String> fields) {

@@ -160,6 +160,10 @@ final class TomlTable {
         return Objects.requireNonNullElse(read(name, "true or false", JsonNode::booleanValueOpt), false);
     }
 
+    boolean isOff(String name) {
+        return node.has(name) && !isOn(name);
+    }
+
     private <T> @Nullable T read(String name, String expected, Function<JsonNode, Optional<T>> convert) {
         return node.has(name) ? convert.apply(node.get(name)).orElseThrow(() -> wrong(name, expected)) : null;
     }

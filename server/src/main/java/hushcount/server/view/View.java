@@ -2,6 +2,7 @@ package hushcount.server.view;
 
 import hushcount.formats.Minutes;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -128,13 +129,21 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 .toList();
     }
 
-    /** The known keys and frozen catalogues of the days that are still being counted. */
+    /** The prices, known keys and frozen catalogues of the days that are still being counted. */
     public Stream<String> filesOfPlans() {
         return schedule.days().reversed().stream()
                 .takeWhile(day -> mayBeCounted(day.number()))
-                .flatMap(day -> Stream.concat(
-                        Stream.ofNullable(day.plan().knownKeys()),
-                        Stream.ofNullable(day.plan().catalogue())));
+                .flatMap(day -> Stream.of(
+                        day.plan().calibration().prices(),
+                        day.plan().knownKeys(),
+                        day.plan().catalogue()))
+                .filter(Objects::nonNull);
+    }
+
+    /** The files of all stored days' prices. Every node keeps them, since a day's values follow from them. */
+    public Stream<String> priceTables() {
+        return schedule.days().stream()
+                .flatMap(day -> Stream.ofNullable(day.plan().calibration().prices()));
     }
 
     /** False once the counters hold all of a day durably, so that a copy which lacks it must take it from them. */

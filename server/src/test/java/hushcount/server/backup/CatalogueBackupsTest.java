@@ -35,6 +35,11 @@ class CatalogueBackupsTest {
         }
 
         @Override
+        public void share(byte[] content) {
+            throw new UnsupportedOperationException("no day has prices here");
+        }
+
+        @Override
         public void requireRoom(long bytes) {}
 
         @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -35,7 +36,10 @@ class ManySaltsTest {
             }
             cluster.publishThrough(LAST);
             CounterReader reader = new ClusterReader(
-                    Environment.SYSTEM, CounterCluster.GENESIS, new AMinuteForEachAnswer(cluster.network.join("n2")));
+                    Environment.SYSTEM,
+                    CounterCluster.GENESIS,
+                    new AMinuteForEachAnswer(cluster.network.join("n2")),
+                    PriceTables.NONE);
             Topology topology = cluster.current().topology();
             Published day = cluster.current().newestOf(DAY).orElseThrow();
             Reference reference = cluster.reference(DAY);

@@ -28,6 +28,11 @@ final class StagedCatalogue implements CatalogueStore {
     }
 
     @Override
+    public void share(byte[] content) {
+        throw new UnsupportedOperationException("no day has prices here");
+    }
+
+    @Override
     public void requireRoom(long bytes) {}
 
     @Override

@@ -96,7 +96,7 @@ class SettingsTomlTest {
         for (Settings settings : List.of(
                 Settings.DEFAULT,
                 SettingsToml.parse(EVERYTHING),
-                SettingsToml.parse("caps = {prefer_known_keys = true, expected_events = 50}"),
+                SettingsToml.parse("caps = {prices = false, expected_events = 50}"),
                 SettingsToml.parse("caps = {per_key = 2, expected_events = 900, expected_listeners = 5_000_000}"))) {
             assertThat(SettingsToml.parse(SettingsToml.format(settings))).isEqualTo(settings);
         }
@@ -136,7 +136,7 @@ class SettingsTomlTest {
             estimate.by = ["region "]                => did you mean ["region"]?
             [[rollups]]|key = ["track,type"]         => rollups.key must list
             caps = {points = 9, expected_events = 9} => leave out caps.points
-            caps.prefer_known_keys = "yes"           => true or false
+            caps.prices = "yes"           => true or false
             caps.expected_listeners = 9              => needs caps.expected_events
             key = []                                 => key
             [rollups]|share = 0.2                    => each headed [[rollups]]

@@ -164,6 +164,9 @@ public final class History {
     /** Each distinct answer for the public parameters of the run's first day. */
     public final Map<JsonNode, String> plans = new ConcurrentHashMap<>();
 
+    /** By day, for those whose plans state one. */
+    public final Map<Integer, Double> knownKeyThresholds = new ConcurrentHashMap<>();
+
     public final Queue<Totals> totals = new ConcurrentLinkedQueue<>();
 
     /** When some disk was emptied, put back, damaged or hung. Faults from outside are not among them. */

@@ -69,6 +69,10 @@ public record Rules(
 
     /** Reads the answer to {@code GET /v1/privacy}. */
     public static Rules of(JsonNode privacy) {
+        if (privacy.path("mean_price").asDouble(1) > 1) {
+            throw new IllegalArgumentException(
+                    "the checker cannot judge a day with prices, so set caps.prices = false");
+        }
         JsonNode caps = privacy.required("caps");
         JsonNode estimate = privacy.required("estimate");
         List<Kind> kinds = Stream.concat(
@@ -91,7 +95,7 @@ public record Rules(
         return new Rules(
                 caps.path("per_hour").isNumber() ? caps.path("per_hour").asInt() : Integer.MAX_VALUE,
                 // The levels' shares are the one parameter that a cluster does not show.
-                parameters.caps().repeats() == Repeats.SPACED
+                parameters.caps().repeats() != Repeats.SQUARED
                         ? spaced(Calibration.of(parameters).levelShares())
                         : SQUARED,
                 privacy.required("lateness_seconds").asLong() * 1000,

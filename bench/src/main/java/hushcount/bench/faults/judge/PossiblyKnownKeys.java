@@ -23,22 +23,30 @@ final class PossiblyKnownKeys {
     /** In standard deviations, for a key that was listed itself. */
     private static final double LOWEST_THRESHOLD = 5.5;
 
-    /** On a day whose caps refuse little. It is up to 10 on others. */
-    private static final double THRESHOLD_OF_OTHERS = 8.16;
+    /** For any other, unless its day states a lower one for the main key. */
+    private static final double THRESHOLD_OF_OTHERS = 10;
 
     /** For the rounding of a count and of its standard deviation. */
     private static final double ROUNDING = 1;
 
     private final Keys keys;
+    private final Map<Integer, Double> statedThresholds;
     private final NavigableMap<Integer, Map<Integer, Row>> releases;
     private final BiPredicate<Integer, Integer> mayReachFloor;
 
     /** By day, and then by key. */
     private final Map<Integer, Map<Integer, Double>> thresholds = new HashMap<>();
 
-    /** @param mayReachFloor of a key and a minute */
+    /**
+     * @param statedThresholds by day, {@code known_key_stddevs} of its plan
+     * @param mayReachFloor of a key and a minute
+     */
     PossiblyKnownKeys(
-            Keys keys, NavigableMap<Integer, Map<Integer, Row>> releases, BiPredicate<Integer, Integer> mayReachFloor) {
+            Keys keys,
+            NavigableMap<Integer, Map<Integer, Row>> releases,
+            Map<Integer, Double> statedThresholds,
+            BiPredicate<Integer, Integer> mayReachFloor) {
+        this.statedThresholds = statedThresholds;
         this.keys = keys;
         this.releases = releases;
         this.mayReachFloor = mayReachFloor;
@@ -62,20 +70,20 @@ final class PossiblyKnownKeys {
         }
         Map<Integer, Double> found = thresholds.get(day);
         if (found == null) {
-            found = after(mayHaveBeenListed(day - 1));
+            found = after(mayHaveBeenListed(day - 1), statedThresholds.getOrDefault(day, THRESHOLD_OF_OTHERS));
             thresholds.put(day, found);
         }
         return found;
     }
 
-    private Map<Integer, Double> after(List<Integer> listed) {
+    private Map<Integer, Double> after(List<Integer> listed, double ofMainKeys) {
         Set<Map.Entry<String, String>> values = listed.stream()
                 .flatMap(key -> keys.fields(key).entrySet().stream())
                 .collect(Collectors.toSet());
         Map<Integer, Double> found = new HashMap<>();
         IntStream.range(0, keys.count())
                 .filter(key -> values.containsAll(keys.fields(key).entrySet()))
-                .forEach(key -> found.put(key, THRESHOLD_OF_OTHERS));
+                .forEach(key -> found.put(key, keys.kindOf(key) == 0 ? ofMainKeys : THRESHOLD_OF_OTHERS));
         listed.forEach(key -> found.put(key, LOWEST_THRESHOLD));
         return found;
     }

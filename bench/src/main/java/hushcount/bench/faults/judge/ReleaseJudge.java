@@ -61,6 +61,7 @@ final class ReleaseJudge {
         known = new PossiblyKnownKeys(
                 keys,
                 releases,
+                history.knownKeyThresholds,
                 (key, minute) -> mostCount(key, minute)
                         >= rules.kinds().get(keys.kindOf(key)).floor());
     }

@@ -213,14 +213,17 @@ class JudgeTest {
     /** Keys 0 and 3 are listed at 22:55. Key 1 has the track of one and the region of the other, and key 4 another track. */
     @ParameterizedTest
     @CsvSource({
-        "0, 31, 55, true",
-        "0, 31, 53, false",
-        "0, 30, 55, false",
-        "1, 31, 100, true",
-        "1, 31, 55, false",
-        "4, 31, 100, false"
+        "0, 31, 55, 10, true",
+        "0, 31, 53, 10, false",
+        "0, 30, 55, 10, false",
+        "1, 31, 100, 10, true",
+        "1, 31, 98, 10, false",
+        "1, 31, 85, 8.5, true",
+        "1, 31, 83, 8.5, false",
+        "4, 31, 100, 10, false"
     })
-    void onlyAKeyThatCanBeKnownIsListedBelowTheFloor(int key, int minuteOfDay, int count, boolean allowed) {
+    void onlyAKeyThatCanBeKnownIsListedBelowTheFloor(
+            int key, int minuteOfDay, int count, double statedStddevs, boolean allowed) {
         Kind kind = new Kind(KEY, 1, 6, 2, false, 1, 0, 30, 500, 500);
         Rules rules = new Rules(5, Rules.SQUARED, 600_000, 120_000, false, true, true, List.of(kind));
         Story story = new Story();
@@ -228,6 +231,7 @@ class JudgeTest {
         story.send(story.play(6, 0), COUNTED).send(story.play(7, 3), COUNTED);
         story.history.rows.keySet().removeIf(row -> row.key() == 3);
         int minute = AFTER + minuteOfDay;
+        story.history.knownKeyThresholds.put(minute / History.DAY_MINUTES, statedStddevs);
         story.row(row(minute - 1, key, 0, 10, false)).row(row(minute, key, count, 10, true));
 
         assertThat(story.broken(rules).contains(P5_BUDGET)).isEqualTo(!allowed);

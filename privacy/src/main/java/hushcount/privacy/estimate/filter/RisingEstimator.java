@@ -9,6 +9,7 @@ import hushcount.privacy.estimate.Waypoints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -88,6 +89,11 @@ final class RisingEstimator implements Estimator {
     public Estimator ofGroup(Published groups) {
         return new RisingEstimator(
                 rises, rules, period -> in(period).ofGroup(inStridesOf(period, rises, rules, groups)));
+    }
+
+    @Override
+    public OptionalDouble countedEvents(int minute) {
+        return in(Rise.periodAt(rises, minute)).countedEvents(minute);
     }
 
     private Estimator in(int period) {

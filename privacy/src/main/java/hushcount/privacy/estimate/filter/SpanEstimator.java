@@ -5,6 +5,7 @@ import static hushcount.privacy.estimate.Belief.square;
 import static hushcount.privacy.estimate.filter.Anchors.MIDNIGHT;
 
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
 import hushcount.privacy.Tree;
@@ -33,9 +34,12 @@ final class SpanEstimator implements Estimator {
     /** The tallies tell the refused share if they leave open at most this many times the estimated events. */
     private static final double WELL_MEASURED = 1.05;
 
+    /** They tell the counted events if those are this many standard deviations of the noise. */
+    private static final double WELL_COUNTED = 5;
+
     private final Calibration calibration;
     private final int keyIndex;
-    private final double keyVariance;
+
     private final AnchorNoise noise;
     private final TallyRule rule;
     private final TallyReader tallies;
@@ -64,7 +68,7 @@ final class SpanEstimator implements Estimator {
         this.calibration = calibration;
         this.keyIndex = keyIndex;
         this.demand = demand;
-        keyVariance = square(calibration.scale(keyIndex));
+
         noise = AnchorNoise.of(calibration.levelShares());
         int owner = Tallies.ownerOf(calibration.parameters(), keyIndex);
         rule = everyone == null ? new TallyRule(calibration.parameters(), owner) : everyone.rule;
@@ -106,8 +110,17 @@ final class SpanEstimator implements Estimator {
 
     @Override
     public Estimate change(int since, int minute, long before, Waypoints between, long now) {
-        return periods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> new Period(since, minute))
-                .estimate(before, between, now);
+        return period(since, minute, 0).estimate(before, between, now);
+    }
+
+    @Override
+    public Estimator atPrice(int step) {
+        return step == 0 ? this : new Priced(step);
+    }
+
+    private Period period(int since, int minute, int priceStep) {
+        return periods.computeIfAbsent(
+                (since * Tree.MINUTES + minute) * Prices.STEPS + priceStep, _ -> new Period(since, minute, priceStep));
     }
 
     @Override
@@ -117,6 +130,14 @@ final class SpanEstimator implements Estimator {
         boolean measured =
                 1 + ratio <= WELL_MEASURED * (1 + traffic.whole(minute).ratio());
         return measured ? OptionalDouble.of(ratio / (1 + ratio)) : OptionalDouble.empty();
+    }
+
+    @Override
+    public OptionalDouble countedEvents(int minute) {
+        TallyReader.Sample day = tallies.through(minute);
+        return (double) day.counted() > WELL_COUNTED * Math.sqrt(day.noise())
+                ? OptionalDouble.of(tallies.events((double) day.counted()))
+                : OptionalDouble.empty();
     }
 
     /**
@@ -148,8 +169,33 @@ final class SpanEstimator implements Estimator {
                                 .without(repeats.shareOfBots(anchor)));
     }
 
-    /** All that the group's keys share in one period. */
+    /** Keys of all prices share what has been read from the tallies, and differ only in their noise. */
+    private final class Priced implements Estimator {
+        private final int step;
+
+        Priced(int step) {
+            this.step = step;
+        }
+
+        @Override
+        public Estimate total(int minute, Waypoints before, long now) {
+            return change(MIDNIGHT, minute, 0, before, now);
+        }
+
+        @Override
+        public Estimate change(int since, int minute, long before, Waypoints between, long now) {
+            return period(since, minute, step).estimate(before, between, now);
+        }
+
+        @Override
+        public Estimator ofGroup(Published groups) {
+            return SpanEstimator.this.ofGroup(groups).atPrice(step);
+        }
+    }
+
+    /** All that the group's keys of one price share in one period. */
     private final class Period {
+        private final double keyVariance;
         private final int[] cuts;
         private final Profile profile;
         private final Doubts open;
@@ -158,7 +204,8 @@ final class SpanEstimator implements Estimator {
         /** By the number of anchors at which a key was hidden; 0 until it is needed. */
         private final double[] directVariances;
 
-        Period(int since, int minute) {
+        Period(int since, int minute, int priceStep) {
+            keyVariance = square(calibration.scale(keyIndex) * Prices.noiseFactor(priceStep));
             cuts = Anchors.cuts(since, minute);
             List<Traffic> pieces = traffic.pieces(cuts);
             double[] noises = new double[pieces.size()];

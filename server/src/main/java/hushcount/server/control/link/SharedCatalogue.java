@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import hushcount.privacy.Prices;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CheckedFile;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,26 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
     @Override
     public Optional<CheckedFile> content(String id) {
         return files.content(id);
+    }
+
+    @Override
+    public Optional<Prices> priceTable(String file) {
+        return files.priceTable(file);
+    }
+
+    @Override
+    public void share(byte[] content) throws IOException {
+        try {
+            copyToController(files.add(content), SharedFiles.Need.RELEASES);
+        } catch (CompletionException e) {
+            throw new IOException("most of the controller's nodes must be up, with room on their disks", e);
+        }
+    }
+
+    private void copyToController(String id, SharedFiles.Need need) {
+        List<String> members =
+                controller.freshView().join().topology().roster().controller().members();
+        Quorum.of(members, node -> files.copyTo(node, id, need)).join();
     }
 
     @Override
@@ -36,16 +58,7 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
             draft.writeTo(path);
             requireRoom(Files.size(path));
             String id = files.add(path);
-            Quorum.of(
-                            controller
-                                    .freshView()
-                                    .join()
-                                    .topology()
-                                    .roster()
-                                    .controller()
-                                    .members(),
-                            node -> files.copyTo(node, id, SharedFiles.Need.READS))
-                    .join();
+            copyToController(id, SharedFiles.Need.READS);
             controller
                     .store(new Protocol.NewCatalogue(operator, id, restoredFrom))
                     .join();

@@ -1,11 +1,14 @@
 package hushcount.server.control.plan;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PriceChooser;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
@@ -27,15 +30,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a day's {@link KnownKeys} to a shared file. They come from the day before's release of 22:55, read as an analyst
+ * Writes a day's {@link KnownKeys} and its prices to shared files. They come from the day before's release of 22:55, read as an analyst
  * would, and from the catalogue. A draft takes much heap, so a node makes one at a time, whatever the term.
  */
 public final class KnownKeysDrafter {
@@ -115,12 +120,13 @@ public final class KnownKeysDrafter {
             boolean fits = parameters.fields().contains(catalogue.field());
             KnownKeys known = new KnownKeys(
                     parameters, fits ? catalogue.field() : parameters.fields().getFirst());
+            PriceChooser.Choice prices = PriceChooser.Choice.NONE;
             if (before instanceof View.Published published) {
                 IntStream.range(0, published.day().plan().calibration().floors().size())
                         .filter(keyIndex ->
                                 published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
                         .forEach(keyIndex -> readListed(published, keyIndex, known));
-                readRefusedShare(published, known);
+                prices = readTallies(published, known);
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
@@ -130,7 +136,9 @@ public final class KnownKeysDrafter {
                             && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
                     ? catalogue.items().toList()
                     : List.of();
-            return save(known, releases, all);
+            String table =
+                    prices.prices().isEmpty() ? null : files.add(prices.prices().toBytes());
+            return new Choice(save(known, releases, all), known.ladderOf(0), table, prices.meanPrice());
         }
 
         private void readListed(View.Published before, int keyIndex, KnownKeys known) {
@@ -145,32 +153,39 @@ public final class KnownKeysDrafter {
             } while (!page.last());
         }
 
-        private void readRefusedShare(View.Published before, KnownKeys known) {
+        /** The refused share sets the thresholds, and the counted events tell what prices would cost. */
+        private PriceChooser.Choice readTallies(View.Published before, KnownKeys known) {
             Calibration calibration = before.day().plan().calibration();
             Parameters earlier = calibration.parameters();
             if (!earlier.estimation().enabled()) {
-                return;
+                return PriceChooser.Choice.NONE;
             }
-            Estimators.ofEveryone(
-                            calibration,
-                            0,
-                            0,
-                            lookUp(before, Tallies.keys(earlier, 0, List.of())),
-                            lookUp(before, HeavyListening.keys(earlier)))
-                    .mostRefusedShare(Activity.MINUTE)
+            Estimator everyone = Estimators.ofEveryone(
+                    calibration,
+                    0,
+                    0,
+                    lookUp(before, Tallies.keys(earlier, 0, List.of())),
+                    lookUp(before, HeavyListening.keys(earlier)));
+            everyone.mostRefusedShare(Activity.MINUTE)
                     .ifPresent(refused -> known.addRefusedShare(calibration, refused));
+            OptionalDouble counted = everyone.countedEvents(Activity.MINUTE);
+            return counted.isPresent() ? known.choosePrices(counted.getAsDouble()) : PriceChooser.Choice.NONE;
         }
 
-        /** Only at the one minute that a draft reads. */
+        /** At the minute that a draft reads, and just before each rise of the caps. Any other minute gets the next one's value. */
         private Estimator.Published lookUp(View.Published before, List<byte[]> keys) {
-            int[] minute = {PlanPatience.releaseOf(day - 1)};
+            List<Rise> rises = before.day().plan().calibration().rises();
+            int[] minutes = IntStream.rangeClosed(0, Rise.periodAt(rises, Activity.MINUTE))
+                    .map(period ->
+                            Minutes.firstOf(day - 1) + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
+                    .toArray();
             List<KeyCounts> counts = keys.isEmpty()
                     ? List.of()
-                    : counters.lookUp(view.topology(), before, keys, minute).join();
-            return (position, _) -> counts.get(position).count(0);
+                    : counters.lookUp(view.topology(), before, keys, minutes).join();
+            return (position, minute) -> counts.get(position).count(Rise.periodAt(rises, minute));
         }
 
-        private Choice save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
+        private @Nullable String save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
             Path path = files.draft();
             try {
                 try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
@@ -179,10 +194,10 @@ public final class KnownKeysDrafter {
                         file.add(hasher.hash(key), key, deviations);
                     });
                     if (file.isEmpty()) {
-                        return Choice.NONE;
+                        return null;
                     }
                 }
-                return new Choice(files.add(path), known.preferred(releases));
+                return files.add(path);
             } finally {
                 Files.deleteIfExists(path);
             }
@@ -190,13 +205,13 @@ public final class KnownKeysDrafter {
 
         CompletableFuture<Choice> share(Choice choice) {
             requireWanted();
-            String file = choice.file();
-            return file == null
-                    ? CompletableFuture.completedFuture(choice)
-                    : Quorum.of(
-                                    view.topology().roster().controller().members(),
-                                    node -> files.copyTo(node, file, SharedFiles.Need.RELEASES))
-                            .thenApply(_ -> choice);
+            List<String> controller = view.topology().roster().controller().members();
+            return CompletableFuture.allOf(Stream.concat(
+                                    Stream.ofNullable(choice.file()), Stream.ofNullable(choice.prices()))
+                            .map(file ->
+                                    Quorum.of(controller, node -> files.copyTo(node, file, SharedFiles.Need.RELEASES)))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> choice);
         }
 
         private void requireWanted() {

@@ -2,16 +2,14 @@ package hushcount.server.control.plan;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.KeySpec;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.PreferredKeys;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -20,26 +18,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the next plan's {@link KnownKeys} are drafted, and how long the plan waits for them. One for each term, on its thread. It never blocks.
+ * Decides when the next plan's {@link KnownKeys} and prices are drafted, and how long the plan waits for them. One for each term, on its thread. It never blocks.
  */
 public final class KnownKeysPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
 
     /**
-     * The known and preferred keys that go into a plan.
+     * The known keys and the prices that go into a plan.
      *
      * @param file null if the day has no known keys
+     * @param prices their file; null if the day has none
      */
-    public record Choice(@Nullable String file, @Nullable PreferredKeys preferred) {
-        static final Choice NONE = new Choice(null, null);
+    public record Choice(
+            @Nullable String file,
+            @Nullable ListingLadder ladder,
+            @Nullable String prices,
+            double meanPrice) {
+        static final Choice NONE = new Choice(null, null, null, 1);
     }
 
     /** All that a draft is made from. */
     private record Order(
-            int day,
-            List<KeySpec> keys,
-            boolean prefers,
-            @Nullable StoredCatalogue catalogue) {}
+            int day, Parameters parameters, @Nullable StoredCatalogue catalogue) {}
 
     private final KnownKeysDrafter drafter;
     private final PlanPatience patience;
@@ -51,11 +51,19 @@ public final class KnownKeysPlanner {
         this.drafter = drafter;
     }
 
-    /** For the first day that has no plan; empty while it is worth asking again. */
-    public Optional<Choice> next(ControllerState state, long nowMillis) {
-        Parameters parameters = state.policy().settings().privacy();
+    /**
+     * For the first day that has no plan; empty while it is worth asking again.
+     *
+     * @param parameters with that day's caps, from which thresholds and prices follow; null while those are still being chosen
+     */
+    public Optional<Choice> next(ControllerState state, @Nullable Parameters parameters, long nowMillis) {
         int day = Calendar.firstUnfrozenDay(state);
         patience.noteUnplanned(day, nowMillis);
+        if (parameters == null) {
+            var _ = patience.await(state, day - 1);
+            order = null;
+            return Optional.empty();
+        }
         Optional<Choice> choice =
                 KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
         if (choice.isPresent()) {
@@ -72,7 +80,7 @@ public final class KnownKeysPlanner {
         if (!coming && !(standing instanceof View.Published) && catalogue == null) {
             return Optional.of(Choice.NONE);
         }
-        Order wanted = new Order(day, parameters.keys(), parameters.caps().prefersKnownKeys(), catalogue);
+        Order wanted = new Order(day, parameters, catalogue);
         if (patience.await(state, day - 1) || !wanted.equals(order)) {
             order = wanted;
             stopDraft();

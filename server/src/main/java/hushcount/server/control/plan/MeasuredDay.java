@@ -40,7 +40,7 @@ record MeasuredDay(Activity activity, double eventsPerPoint) {
                 .mapToDouble(tally -> Math.max(0, tally) + hidden)
                 .sum();
         double events = sampled * new TallyRule(day, 0).stride(TallyRule.COUNTED_TIER);
-        double points = activity.demandBetween(0, day.caps().points());
+        double points = activity.demandBetween(0, day.caps().unpriced().points());
         return new MeasuredDay(activity, events < points ? events / points : 1);
     }
 }

@@ -292,10 +292,14 @@ public final class ShardCopy {
                 || store.archivedDays().contains(day)) {
             ordered = faults.trimmed(next.minute());
         } else if (store.liveDays().size() < MOST_LIVE_DAYS) {
-            view.schedule().day(day).ifPresent(planned -> {
-                counting = store.begin(Plan.of(planned.plan()), origin.firstMinute(), next.minute(), position);
-                start = null;
-            });
+            view.schedule()
+                    .day(day)
+                    .map(planned -> Plan.of(planned.plan(), store.priceTables))
+                    .filter(plan -> plan.prices().isPresent())
+                    .ifPresent(plan -> {
+                        counting = store.begin(plan, origin.firstMinute(), next.minute(), position);
+                        start = null;
+                    });
         }
     }
 

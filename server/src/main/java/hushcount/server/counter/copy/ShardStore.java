@@ -1,7 +1,9 @@
 package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.DayPlan;
 import hushcount.privacy.noise.Salts;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;
@@ -52,6 +54,7 @@ public final class ShardStore implements AutoCloseable {
 
     final ShardDirectory directory;
     final KeyHasher hasher;
+    final PriceTables priceTables;
 
     private final int shard;
     private final Semaphore restoring;
@@ -81,8 +84,8 @@ public final class ShardStore implements AutoCloseable {
             Pages pages,
             Journal journal,
             OpenArchives openArchives,
-            Semaphore restoring)
-            throws IOException {
+            Semaphore restoring, PriceTables priceTables) throws IOException {
+        this.priceTables = priceTables;
         this.restoring = restoring;
         this.shard = shard;
         this.directory = new ShardDirectory(root);
@@ -115,7 +118,7 @@ public final class ShardStore implements AutoCloseable {
         DayContents archive = archive(day);
         return planOf(view, archive.commit().identity())
                 .filter(_ -> Match.of(archive.commit(), proofMinute, digest) == Match.SAME)
-                .map(plan -> reader.apply(History.ofArchive(plan, archive)));
+                .map(plan -> reader.apply(History.ofArchive(Plan.of(plan, priceTables), archive)));
     }
 
     /** Empty unless this copy has the release in memory. */
@@ -345,10 +348,10 @@ public final class ShardStore implements AutoCloseable {
         return archive;
     }
 
-    static Optional<Plan> planOf(View view, Identity identity) {
+    static Optional<DayPlan> planOf(View view, Identity identity) {
         return view.schedule()
                 .day(identity.day())
-                .map(day -> Plan.of(day.plan()))
+                .map(day -> day.plan())
                 .filter(plan -> plan.fingerprint() == identity.fingerprint());
     }
 
@@ -386,7 +389,7 @@ public final class ShardStore implements AutoCloseable {
             if (contents == null) {
                 return Optional.empty();
             }
-            Optional<Plan> plan = planOf(view, contents.commit().identity());
+            Optional<Plan> plan = planOf(view, contents.commit().identity()).map(known -> Plan.of(known, priceTables));
             loaded = plan.isPresent() ? new LiveDay(journal, restore(contents, plan.get()), log) : null;
             if (loaded != null) {
                 unusedLogs.deleteIfReplaced(loaded, view);

@@ -1,5 +1,6 @@
 package hushcount.server.counter.query;
 
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
 import java.util.List;
@@ -25,6 +26,11 @@ public interface CounterReader {
      */
     default CounterReader forRequest(int minute) {
         return this;
+    }
+
+    /** This node's tables, which tell how much noise each key has. */
+    default PriceTables priceTables() {
+        return PriceTables.NONE;
     }
 
     /**

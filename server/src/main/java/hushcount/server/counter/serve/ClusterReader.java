@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -57,13 +58,15 @@ public final class ClusterReader implements CounterReader {
 
     private final KeyHasher hasher;
     private final Peers peers;
+    private final PriceTables priceTables;
     private final Preference preference;
     private final RecentTallies tallies;
     private final AtomicInteger lookUpsInHand;
     private final AtomicLong calmAgainNanos;
     private final long rank;
 
-    public ClusterReader(Environment env, Genesis genesis, Peers peers) {
+    public ClusterReader(Environment env, Genesis genesis, Peers peers, PriceTables priceTables) {
+        this.priceTables = priceTables;
         this.env = env;
 
         this.hasher = new KeyHasher(genesis.countKey());
@@ -79,11 +82,17 @@ public final class ClusterReader implements CounterReader {
         env = shared.env;
         hasher = shared.hasher;
         peers = shared.peers;
+        priceTables = shared.priceTables;
         preference = shared.preference;
         tallies = shared.tallies;
         lookUpsInHand = shared.lookUpsInHand;
         calmAgainNanos = shared.calmAgainNanos;
         this.rank = rank;
+    }
+
+    @Override
+    public PriceTables priceTables() {
+        return priceTables;
     }
 
     @Override

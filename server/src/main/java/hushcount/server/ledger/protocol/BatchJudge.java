@@ -4,6 +4,7 @@ import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
@@ -143,6 +144,9 @@ final class BatchJudge {
         }
         for (Book book : books) {
             book.keys.turnTo(batch);
+            if (book.keys.prices() == null) {
+                book.keys.seekPrices(host.catalogues().priceTables());
+            }
             book.rollups.turnTo(batch.fields());
         }
     }
@@ -203,9 +207,12 @@ final class BatchJudge {
             book.rollups.make(event, event + 1);
             keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
         }
-        return book.rollups.lacksCatalogueFor(event)
-                ? Verdict.RETRY
-                : charge(event, slot, book, minute, wasTallied, isResend, draft);
+        Prices prices = book.keys.prices();
+        if (prices == null || book.rollups.lacksCatalogueFor(event)) {
+            return Verdict.RETRY;
+        }
+        book.judge.setPriceStep(0, keys.priceStep(event, prices));
+        return charge(event, slot, book, minute, wasTallied, isResend, draft);
     }
 
     private int markIn(Kept day, int event, int numberInPass, Pass pass, Draft draft) {

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.protocol;
 
 import hushcount.privacy.Calibration;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.slot.Effects;
@@ -77,12 +78,17 @@ public final class Committed extends ShardState {
                 position, standing, position.opensEpoch() ? fence.copy() : null, outflow.roomAhead(), reading);
     }
 
+    /** Leaves the prices that the entry charged unchecked, if its day has any. */
+    public Optional<Outcome> apply(JudgedEntry entry) {
+        return apply(entry, PriceTables.NONE);
+    }
+
     /**
      * Returns nothing, and changes nothing, if the entry was judged on another state.
      *
      * @throws MismatchException if its rows and effects disagree. This object must not be used afterwards.
      */
-    public Optional<Outcome> apply(JudgedEntry entry) {
+    public Optional<Outcome> apply(JudgedEntry entry, PriceTables prices) {
         if (!entry.position().follows(position)) {
             return Optional.empty();
         }
@@ -95,7 +101,7 @@ public final class Committed extends ShardState {
             Calibration calibration = standing.rulesOf(part.day())
                     .map(DayRules::calibration)
                     .orElseThrow(() -> new MismatchException("it has events of a day without rules"));
-            rows.pass(part, calibration, outflow);
+            rows.pass(part, calibration, prices, outflow);
             if (part.isErased()) {
                 firstWholeDay = Math.max(firstWholeDay, part.day() + 1);
             } else {

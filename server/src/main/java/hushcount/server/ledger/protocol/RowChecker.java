@@ -3,9 +3,11 @@ package hushcount.server.ledger.protocol;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Timetable;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
@@ -32,17 +34,24 @@ final class RowChecker {
     /** That of the last entry's calibration. Making it costs as much as checking a thousand rows. */
     private Map.@Nullable Entry<Calibration, SampleAudit> audit;
 
+    /** Those of the same calibration; null until this node has them. */
+    private @Nullable Prices prices;
+
     RowChecker(Genesis.HashKey countKey) {
         this.countKey = countKey;
         reservedKeys = new ReservedKey.Table(countKey);
     }
 
     /** @throws MismatchException if they disagree. Some rows may be in the outflow then, so it must not be used again. */
-    void pass(JudgedEntry.DayPart part, Calibration calibration, Outflow outflow) {
+    void pass(JudgedEntry.DayPart part, Calibration calibration, PriceTables tables, Outflow outflow) {
         if (audit == null || !audit.getKey().equals(calibration)) {
             audit = Map.entry(calibration, new SampleAudit(calibration));
+            prices = null;
         }
-        RowMatch match = new RowMatch(part, calibration, audit.getValue(), countKey.k0(), reservedKeys);
+        if (prices == null) {
+            prices = tables.pricesOf(calibration).orElse(null);
+        }
+        RowMatch match = new RowMatch(part, calibration, prices, audit.getValue(), countKey.k0(), reservedKeys);
         Rows rows = part.rows();
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
         boolean isErased = part.isErased();

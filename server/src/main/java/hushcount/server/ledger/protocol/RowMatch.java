@@ -4,12 +4,14 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Tallies;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.FieldHasher;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks through one day's rows and effects of an entry side by side, and throws {@link MismatchException} at the first row that
@@ -26,7 +28,6 @@ final class RowMatch {
     private static final int FIRST_LEVEL = DELAY_SAMPLE + 1;
 
     private static final int NO_GROUP_ROW = -1;
-    private static final int STEP_OF_PRICE_ONE = 0;
 
     private final byte[] rows;
     private final Effects effects;
@@ -34,6 +35,7 @@ final class RowMatch {
     private final FieldHasher fields;
     private final SampleAudit samples;
     private final ReservedKey.Table reservedKeys;
+    private final @Nullable Prices prices;
     private final int groupFields;
     /** By key index. */
     private final boolean[] hasGroups;
@@ -52,14 +54,17 @@ final class RowMatch {
     private int totalStart;
     private int totalEnd;
 
+    /** @param prices null while this node lacks the day's table. A copy must not hold up its shard for that, so any price then passes. */
     RowMatch(
             JudgedEntry.DayPart part,
             Calibration calibration,
+            @Nullable Prices prices,
             SampleAudit samples,
             long salt,
             ReservedKey.Table reservedKeys) {
         Parameters parameters = calibration.parameters();
         this.reservedKeys = reservedKeys;
+        this.prices = prices;
         rows = part.rows().bytes();
         effects = part.effects();
         layout = EffectLayout.of(calibration);
@@ -81,7 +86,7 @@ final class RowMatch {
         } else if (keyIndex < Parameters.MAX_KEYS) {
             matches = takeOwed(keyIndex)
                     && layout.isOfKey(effects, effect, keyIndex, fields.hash(rows, start, hash))
-                    && layout.isChargedAt(effects, effect, keyIndex, minuteOfDay, STEP_OF_PRICE_ONE);
+                    && layout.isChargedAt(effects, effect, keyIndex, minuteOfDay, dueStep(keyIndex, start, end));
         } else {
             totalStart = start;
             totalEnd = end;
@@ -90,6 +95,10 @@ final class RowMatch {
         if (!matches) {
             throw new MismatchException("a row is not that of the event that was charged");
         }
+    }
+
+    private int dueStep(int keyIndex, int start, int end) {
+        return prices == null ? layout.priceStep(effects, effect, keyIndex) : prices.stepOf(rows, start, end - start);
     }
 
     void finish() {

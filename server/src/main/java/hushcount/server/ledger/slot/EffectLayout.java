@@ -37,6 +37,10 @@ public record EffectLayout(int keys) {
         return Play.minute(play) == minuteOfDay && Play.priceStep(play) == priceStep;
     }
 
+    public int priceStep(Effects effects, int effect, int keyIndex) {
+        return Play.priceStep(effects.play(effect, keyIndex));
+    }
+
     /** Whether the effect is on the key for which the {@link FieldHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
         return Play.areOnOneKey(

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.wire.ByteWriter;
@@ -130,6 +131,10 @@ public final class BlockKeys {
     public boolean isPreferred(int event, CompiledDayRules book) {
         return !book.preferences.isEmpty()
                 && book.preferences.contains(bytes.array(), starts[0][event], lengths[0][event]);
+    }
+
+    public int priceStep(int event, Prices prices) {
+        return prices.stepOf(bytes.array(), starts[0][event], lengths[0][event]);
     }
 
     void writeGroup(int event, CompiledDayRules book, ByteWriter out) {

@@ -4,10 +4,13 @@ import hushcount.privacy.Admission;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Prices;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A day's rules, made ready for the events of batches with given fields. */
 public final class CompiledDayRules {
@@ -26,9 +29,11 @@ public final class CompiledDayRules {
     private int[][] runs = {};
 
     private boolean mainKeyIsAllValues;
+    private @Nullable Prices prices;
 
     public CompiledDayRules(DayRules rules) {
         this.rules = rules;
+        this.prices = rules.calibration().prices() == null ? Prices.NONE : null;
         this.admission = new Admission(rules.calibration());
         this.preferences = rules.calibration().preferences();
         this.keys = rules.calibration().parameters().keys();
@@ -67,6 +72,15 @@ public final class CompiledDayRules {
             }
         }
         return ends.build().toArray();
+    }
+
+    /** Null until {@link #seekPrices} has found the table that the rules name. The day's events must wait until then. */
+    public @Nullable Prices prices() {
+        return prices;
+    }
+
+    public void seekPrices(PriceTables tables) {
+        prices = tables.pricesOf(rules.calibration()).orElse(null);
     }
 
     public boolean hasAllFields() {

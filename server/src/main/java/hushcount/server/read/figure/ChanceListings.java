@@ -3,6 +3,7 @@ package hushcount.server.read.figure;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Tree;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class ChanceListings {
 
     private final Release release;
     private final List<byte[]> keys;
+    private final Prices prices;
     private final int midnight;
     private final boolean possible;
     private final Map<Moment, Double> confirmingCounts = new HashMap<>();
@@ -39,7 +41,8 @@ public final class ChanceListings {
     private final Map<Integer, Doubt> doubts = new HashMap<>();
 
     /** @param release the last that is read of its day */
-    public ChanceListings(Release release, List<byte[]> keys) {
+    public ChanceListings(SteadyLookUp lookUp, Release release, List<byte[]> keys) {
+        prices = lookUp.pricesOf(release);
         this.release = release;
         this.keys = keys;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
@@ -114,7 +117,7 @@ public final class ChanceListings {
     }
 
     private boolean confirms(int key, int minute, long count) {
-        return (double) count
+        return (double) count / Prices.noiseFactor(prices.stepOf(keys.get(key)))
                 >= confirmingCounts.computeIfAbsent(
                         new Moment(KeyCodec.keyIndex(keys.get(key), 0), minute - midnight),
                         moment -> KnownKeys.confirmingCount(release.calibration(), moment.keyIndex, moment.minute));

@@ -5,6 +5,7 @@ import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
 import hushcount.privacy.estimate.Estimate;
@@ -36,6 +37,7 @@ public final class DayFigures {
 
     private final Release release;
     private final List<byte[]> keys;
+    private final Prices prices;
     private final int midnight;
     private final Map<Noise, Double> stddevs = new HashMap<>();
     /** By key, and null for one that stands alone; empty on a day without estimates. */
@@ -47,6 +49,7 @@ public final class DayFigures {
     public DayFigures(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
         this.release = release;
         this.keys = keys;
+        prices = lookUp.pricesOf(release);
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         Parameters parameters = release.parameters();
         DayKeys day = release.keys();
@@ -115,7 +118,10 @@ public final class DayFigures {
 
     private @Nullable Estimate estimate(int key, Function<Estimator, Estimate> question) {
         Group group = groups.isEmpty() ? null : groups.get(key);
-        return group == null ? null : estimators.estimate(group, question);
+        return group == null
+                ? null
+                : estimators.estimate(
+                        group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key)))));
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */
@@ -126,10 +132,11 @@ public final class DayFigures {
             return release.calibration().scale(KeyCodec.keyIndex(encoded, 0))
                     * own.stddevOfChange(since == minute ? -1 : since - midnight, minute - midnight);
         }
-        return stddevs.computeIfAbsent(
+        double atPriceOne = stddevs.computeIfAbsent(
                 new Noise(KeyCodec.keyIndex(keys.get(key), 0), since - midnight, minute - midnight),
                 noise -> noise.since == noise.minute
                         ? release.calibration().stddev(noise.keyIndex, noise.minute)
                         : release.calibration().stddevOfChange(noise.keyIndex, noise.since, noise.minute));
+        return atPriceOne * Prices.noiseFactor(prices.stepOf(encoded));
     }
 }

@@ -20,7 +20,7 @@ public final class DayLookUp {
     public DayLookUp(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
         this.keys = keys.size();
         this.minutes = minutes;
-        chanceListings = new ChanceListings(release, keys);
+        chanceListings = new ChanceListings(lookUp, release, keys);
         figures = new DayFigures(lookUp, release, keys, minutes);
         counts = lookUp.ask(
                 release,

@@ -73,7 +73,7 @@ public final class ListedRows {
         figures = new DayFigures(lookUp, release, keys, span.minutes());
         // This takes a megabyte or two beside the rows, and a refusal would end a download's stream.
         delayMarks = new DelayMarks(lookUp, Room.UNLIMITED, List.of(stop), release, keys);
-        chanceListings = new ChanceListings(release, keys);
+        chanceListings = new ChanceListings(lookUp, release, keys);
         for (int row = 0; row < rows.size() && chanceListings.arePossible(); row++) {
             chanceListings.offer(
                     row,

@@ -1,6 +1,8 @@
 package hushcount.server.read.figure;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Prices;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
@@ -37,6 +39,14 @@ public final class SteadyLookUp {
         this.env = env;
         startNanos = env.nanoTime();
         this.counters = counters;
+    }
+
+    /** They are public, so the time that this takes tells nothing. */
+    Prices pricesOf(Release release) {
+        return counters.priceTables()
+                .pricesOf(release.calibration())
+                .orElseThrow(() -> new Refusal(
+                        503, "This node has no copy of that day's prices yet. Ask again, or ask another node."));
     }
 
     Fetch ask(Release release, List<byte[]> keys, IntStream minutes) {

@@ -6,7 +6,10 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Fitting;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.SelfSetting;
 import hushcount.privacy.TallyRule;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
@@ -37,6 +40,9 @@ class CapPlannerTest {
     private static final long HURRIED_MILLIS = Minutes.startMillis(MIDNIGHT + 23 * 60 + 50);
     /** The levels up to a demand of 4,096 points. */
     private static final int LEVELS_REACHED = 11;
+
+    private static final Caps UNCHANGED =
+            new Caps(120, 4, 0, Repeats.EXACT, SelfSetting.WITHOUT_HINTS.with(new Fitting(false, 1)));
 
     private final PaperCluster cluster = new PaperCluster(3, 0);
     private final List<CompletableFuture<List<KeyCounts>>> lookUps = new ArrayList<>();
@@ -105,7 +111,7 @@ class CapPlannerTest {
     void nearMidnightWithheldReleasesHoldUpThePlanForSecondsOnly() {
         nowMillis = HURRIED_MILLIS;
         assertThat(afterSeconds(0)).isEmpty();
-        assertThat(afterSeconds(11).map(day -> day.caps().fixed())).contains(Caps.DEFAULT.fixed());
+        assertThat(afterSeconds(11).map(Parameters::caps)).contains(UNCHANGED);
     }
 
     @Test
@@ -124,7 +130,7 @@ class CapPlannerTest {
         publish(Activity.MINUTE + 1);
         assertThat(afterSeconds(0)).isEmpty();
         publish(1);
-        assertThat(afterSeconds(11).map(day -> day.caps().fixed())).contains(Caps.DEFAULT.fixed());
+        assertThat(afterSeconds(11).map(Parameters::caps)).contains(UNCHANGED);
     }
 
     @Test

@@ -69,7 +69,7 @@ class KnownKeysPlannerTest {
 
     private Optional<Choice> afterSeconds(int seconds, int minute) {
         nanos += Duration.ofSeconds(seconds).toNanos();
-        return planner.next(cluster.state, Minutes.startMillis(minute));
+        return planner.next(cluster.state, cluster.state.policy().settings().privacy(), Minutes.startMillis(minute));
     }
 
     @Test

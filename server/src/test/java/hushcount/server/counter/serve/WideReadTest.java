@@ -13,6 +13,7 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -76,7 +77,8 @@ class WideReadTest implements Peers {
     private final ClusterReader reader = new ClusterReader(
             Environment.SYSTEM,
             new Genesis("test", SECRET, SECRET, SECRET, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L),
-            this);
+            this,
+            PriceTables.NONE);
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicInteger parts = new AtomicInteger();
     private final Set<ByteBuffer> questions = ConcurrentHashMap.newKeySet();

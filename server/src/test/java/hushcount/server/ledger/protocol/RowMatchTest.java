@@ -9,7 +9,9 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
@@ -54,6 +56,7 @@ class RowMatchTest implements Request.Reply {
 
     private final List<Row> rows = new ArrayList<>();
     private Effects effects;
+    private Prices prices = Prices.NONE;
 
     @BeforeEach
     void judgeTwoBusyListeners(@TempDir Path directory) throws IOException {
@@ -120,6 +123,14 @@ class RowMatchTest implements Request.Reply {
     }
 
     @Test
+    void noRowPassesForLessThanItsKeysPrice() {
+        prices = new Prices.Builder(1)
+                .add(KeyCodec.encode(0, List.of("t3", "US")), 2)
+                .build();
+        assertThat(passes(_ -> {})).isFalse();
+    }
+
+    @Test
     void noSingleRowCanBeLeftOut() {
         assertThat(IntStream.range(0, rows.size())).noneMatch(at -> passes(changed -> changed.remove((int) at)));
     }
@@ -165,7 +176,7 @@ class RowMatchTest implements Request.Reply {
         ByteWriter keys = new ByteWriter();
         changed.forEach(row -> keys.writeRaw(row.key, 0, row.key.length));
         var part = new JudgedEntry.DayPart(DAY, new Rows(keys.array(), 0, keys.size()), effects);
-        var match = new RowMatch(part, CALIBRATION, new SampleAudit(CALIBRATION), COUNT_KEY.k0(), RESERVED);
+        var match = new RowMatch(part, CALIBRATION, prices, new SampleAudit(CALIBRATION), COUNT_KEY.k0(), RESERVED);
         try {
             int start = 0;
             for (Row row : changed) {

@@ -7,7 +7,6 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Fitting;
-import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -34,25 +33,26 @@ final class Workload {
     private static final long EARLINESS_MILLIS = Duration.ofMinutes(5).toMillis();
     private static final int PRODUCERS = 3;
 
-    private static final List<Calibration> PLANS = Stream.of(
-                    Parameters.DEFAULT.withCaps(new Caps(30, 3, 0)),
-                    Parameters.DEFAULT.withCaps(new Caps(40, 2, 12, Repeats.SPACED)),
-                    Parameters.of(
-                                    2,
-                                    1e-9,
-                                    Lookups.ANY,
-                                    new Caps(60, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS),
-                                    FIELDS,
-                                    List.of(
-                                            new KeySpec(List.of("track"), 0.3),
-                                            new KeySpec(List.of("region"), 0.1, new RollupCaps(20, 5, Repeats.SPACED))))
-                            .withEstimation(Parameters.DEFAULT.estimation()),
-                    Parameters.DEFAULT.withCaps(
-                            new Caps(50, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS).preferringKnownKeys()))
-            .map(parameters -> Calibration.of(parameters)
-                    .preferring(PreferredKeys.of(IntStream.range(0, 10)
-                            .mapToObj(track -> KeyCodec.encode(0, List.of("t" + 2 * track, "US")))
-                            .toList())))
+    private static final List<Calibration> PLANS = Stream.concat(
+                    Stream.of(
+                                    Parameters.DEFAULT.withCaps(new Caps(30, 3, 0)),
+                                    Parameters.DEFAULT.withCaps(new Caps(40, 2, 12, Repeats.SPACED)),
+                                    Parameters.of(
+                                                    2,
+                                                    1e-9,
+                                                    Lookups.ANY,
+                                                    new Caps(60, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS),
+                                                    FIELDS,
+                                                    List.of(
+                                                            new KeySpec(List.of("track"), 0.3),
+                                                            new KeySpec(
+                                                                    List.of("region"),
+                                                                    0.1,
+                                                                    new RollupCaps(20, 5, Repeats.SPACED))))
+                                            .withEstimation(Parameters.DEFAULT.estimation()))
+                            .map(Calibration::of),
+                    // Its filter holds about half of all keys.
+                    Stream.of(new PreferredKeys("7/73v9/9e/s=").onDayWith(50, 3)))
             .toList();
 
     /** Each is ordered a minute ahead. The clock jumps, so many come too late. */

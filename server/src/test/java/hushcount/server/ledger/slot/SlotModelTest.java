@@ -39,9 +39,7 @@ class SlotModelTest {
         return Stream.of(
                 Named.of("a first day", Calibration.of(Parameters.DEFAULT)),
                 Named.of("n² with a cap by the hour", day(new Caps(900, 9, 40))),
-                Named.of(
-                        "preferred keys",
-                        day(Caps.DEFAULT.preferringKnownKeys()).preferring(PreferredKeys.of(List.of(new byte[1])))),
+                Named.of("preferred keys", new PreferredKeys("AQ==").onDayWith(120, 4)),
                 Named.of("heavy, paced", day(new Caps(8_700, 31, 0, Repeats.SPACED, paced))),
                 Named.of("heavy, spaced, with a cap by the hour", day(new Caps(4_000, 8, 200, Repeats.SPACED))),
                 Named.of("heavy, n², many on a key", day(new Caps(16_000, 100, 0))),

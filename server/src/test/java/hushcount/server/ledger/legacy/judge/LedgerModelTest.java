@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
-import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -45,56 +43,64 @@ import org.junit.jupiter.api.Test;
  * that keeps being rebuilt from an image and the log must give the same bytes.
  */
 class LedgerModelTest {
-    private static final List<Calibration> PLANS = Stream.of(
-                    Parameters.DEFAULT.withCaps(new Caps(30, 3, 0)),
-                    Parameters.DEFAULT.withCaps(new Caps(1_000, 2, 150, Repeats.SPACED)),
-                    Parameters.DEFAULT
-                            .withCaps(new Caps(2_000, 2, 150, Repeats.SPACED))
-                            .withVersions(RuleVersions.FIRST),
-                    // What a filter overstates cannot show under caps this loose, and tallies would show it.
-                    Parameters.of(2, 1e-9, Lookups.ANY, new Caps(Caps.MAX_POINTS, 1_000, 300), FIELDS, List.of()),
-                    Parameters.of(
-                            2,
-                            1e-9,
-                            Lookups.ANY,
-                            new Caps(Caps.MAX_POINTS, 1_000, 300),
-                            FIELDS,
-                            List.of(new KeySpec(List.of("track"), 0.3))),
-                    // Ids expire.
-                    Parameters.of(
-                                    2,
-                                    1e-9,
-                                    Lookups.ANY,
-                                    new Caps(Caps.MAX_POINTS, 1_000, 300),
-                                    FIELDS,
-                                    List.of(new KeySpec(List.of("track"), 0.3)))
-                            .withVersions(new RuleVersions(2, 2)),
-                    Parameters.of(
-                                    2,
-                                    1e-9,
-                                    Lookups.ANY,
-                                    new Caps(900, 9, 0),
-                                    FIELDS,
-                                    List.of(new KeySpec(List.of("track"), 0.3)))
-                            .withVersions(RuleVersions.FIRST),
-                    Parameters.of(
-                                    2,
-                                    1e-9,
-                                    Lookups.ANY,
-                                    new Caps(60, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS),
-                                    FIELDS,
-                                    List.of(
-                                            new KeySpec(List.of("track"), 0.3),
-                                            new KeySpec(
-                                                    List.of("region"), 0.1, new RollupCaps(90, 20, Repeats.SPACED))))
-                            .withEstimation(Parameters.DEFAULT.estimation()),
-                    Parameters.of(2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()),
-                    Parameters.DEFAULT.withCaps(
-                            new Caps(50, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS).preferringKnownKeys()))
-            .map(parameters -> Calibration.of(parameters)
-                    .preferring(PreferredKeys.of(IntStream.range(0, 100)
-                            .mapToObj(track -> KeyCodec.encode(0, List.of("t" + 2 * track, "US")))
-                            .toList())))
+    private static final List<Calibration> PLANS = Stream.concat(
+                    Stream.of(
+                                    Parameters.DEFAULT.withCaps(new Caps(30, 3, 0)),
+                                    Parameters.DEFAULT.withCaps(new Caps(1_000, 2, 150, Repeats.SPACED)),
+                                    Parameters.DEFAULT
+                                            .withCaps(new Caps(2_000, 2, 150, Repeats.SPACED))
+                                            .withVersions(RuleVersions.FIRST),
+                                    // What a filter overstates cannot show under caps this loose, and tallies would
+                                    // show it.
+                                    Parameters.of(
+                                            2,
+                                            1e-9,
+                                            Lookups.ANY,
+                                            new Caps(Caps.MAX_POINTS, 1_000, 300),
+                                            FIELDS,
+                                            List.of()),
+                                    Parameters.of(
+                                            2,
+                                            1e-9,
+                                            Lookups.ANY,
+                                            new Caps(Caps.MAX_POINTS, 1_000, 300),
+                                            FIELDS,
+                                            List.of(new KeySpec(List.of("track"), 0.3))),
+                                    // Ids expire.
+                                    Parameters.of(
+                                                    2,
+                                                    1e-9,
+                                                    Lookups.ANY,
+                                                    new Caps(Caps.MAX_POINTS, 1_000, 300),
+                                                    FIELDS,
+                                                    List.of(new KeySpec(List.of("track"), 0.3)))
+                                            .withVersions(new RuleVersions(2, 2)),
+                                    Parameters.of(
+                                                    2,
+                                                    1e-9,
+                                                    Lookups.ANY,
+                                                    new Caps(900, 9, 0),
+                                                    FIELDS,
+                                                    List.of(new KeySpec(List.of("track"), 0.3)))
+                                            .withVersions(RuleVersions.FIRST),
+                                    Parameters.of(
+                                                    2,
+                                                    1e-9,
+                                                    Lookups.ANY,
+                                                    new Caps(60, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS),
+                                                    FIELDS,
+                                                    List.of(
+                                                            new KeySpec(List.of("track"), 0.3),
+                                                            new KeySpec(
+                                                                    List.of("region"),
+                                                                    0.1,
+                                                                    new RollupCaps(90, 20, Repeats.SPACED))))
+                                            .withEstimation(Parameters.DEFAULT.estimation()),
+                                    Parameters.of(
+                                            2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()))
+                            .map(Calibration::of),
+                    // Its filter holds about half of all keys.
+                    Stream.of(new PreferredKeys("7/73v9/9e/s=").onDayWith(50, 3)))
             .toList();
 
     @Test

@@ -1,0 +1,62 @@
+package hushcount.cli.plan;
+
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.PriceChooser;
+import hushcount.privacy.Prices;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+
+/**
+ * A generated day as a controller would plan it from the day before.
+ *
+ * @param knownKeys their thresholds, as {@link Releases#knowing} takes them
+ */
+public record PlannedDay(Calibration calibration, Prices prices, Map<Long, Double> knownKeys) {
+    /** A day that learns nothing from an earlier one. */
+    public static PlannedDay first(Calibration calibration) {
+        return new PlannedDay(calibration, Prices.NONE, Map.of());
+    }
+
+    /**
+     * The day after a trial that has bounded all of its population.
+     *
+     * @param scale how many real listeners each of that population's stands for
+     * @param listed the published counts of its keys that were listed at {@link Activity#MINUTE}
+     * @param day with the caps that were chosen for the new day
+     * @param releases the tracks that a catalogue says come out
+     */
+    public static PlannedDay after(
+            Trial before, double scale, Map<Long, Long> listed, Parameters day, List<Integer> releases) {
+        Calibration earlier = before.plan().calibration();
+        KnownKeys known = new KnownKeys(day, "track");
+        listed.forEach((key, count) -> known.addListed(earlier, before.nameOf(key), count));
+        Releases tallies = new Releases(before, scale);
+        tallies.mostRefusedShare(Activity.MINUTE).ifPresent(share -> known.addRefusedShare(earlier, share));
+        OptionalDouble counted = tallies.countedEvents(Activity.MINUTE);
+        PriceChooser.Choice choice =
+                counted.isPresent() ? known.choosePrices(counted.getAsDouble()) : PriceChooser.Choice.NONE;
+        Map<Long, Double> thresholds = new HashMap<>();
+        known.choose(releases.stream().map(String::valueOf).toList(), List.of(), (key, deviations) -> {
+            List<String> values = KeyCodec.decode(key);
+            if (KeyCodec.keyIndex(key, 0) == 0) {
+                thresholds.merge(
+                        GeneratedPopulation.key(Integer.parseInt(values.get(0)), Integer.parseInt(values.get(1))),
+                        deviations,
+                        Math::min);
+            }
+        });
+        Calibration calibration = Calibration.of(day.priced(choice.meanPrice()))
+                .withPrices(choice.prices().isEmpty() ? null : "simulated");
+        return new PlannedDay(calibration, choice.prices(), thresholds);
+    }
+
+    public Trial trial(Population population, long seed) {
+        return new Trial(calibration, prices, population, seed);
+    }
+}

@@ -1,0 +1,181 @@
+package hushcount.privacy;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/**
+ * Solves for a day's {@link Prices} from the listed rows of the day before. Those are published, so it costs no privacy.
+ *
+ * <p>Most events fall on keys that are far too small to read, or so large that they have accuracy to spare. Less noise is worth
+ * most to the keys between those. Their prices are paid for with more points, and so with more noise on every other key.
+ * journal/prices-by-key.md has the measurements behind the limits.
+ */
+public final class PriceChooser {
+    /** It remembers 8 bytes of each. Further keys keep the price 1. */
+    static final int MOST_KEYS = 1 << 22;
+
+    /** Every node keeps each retained day's table, which then takes 3.4 MB. */
+    private static final int MOST_PRICED_KEYS = 1 << 20;
+
+    /** A key that nobody expected then has 14% more noise than on a day without prices, and is read that much later. */
+    private static final double MOST_MEAN_PRICE = 1.3;
+
+    /** A price of 5.7. Higher ones gain nothing more, and would use up the points of a listener who keeps to such keys. */
+    private static final int HIGHEST_STEP = 10;
+
+    /** A reader prepares a filter for each price, so only every other step is used. */
+    private static final int STEP_DISTANCE = 2;
+
+    /** A smaller gain in the useful share is not worth the other keys' noise. */
+    private static final double WORTHWHILE_GAIN = 1.03;
+
+    /** Five equally likely ratios of a key's count to that of the day before. */
+    private static final double[] DRIFTS = {0.66, 0.85, 1, 1.17, 1.52};
+
+    // Keys are sorted into classes by the logarithm of their count.
+    private static final int CLASSES_PER_DOUBLING = 4;
+    private static final int CLASSES = 40 * CLASSES_PER_DOUBLING;
+    private static final int CLASS_SHIFT = 16;
+    private static final long CLASS_MASK = 0xFFFFL << CLASS_SHIFT;
+
+    /**
+ * A day's prices.
+ *
+ * @param meanPrice over the counted events of the day before. The day's points are multiplied by it, so that they refuse no more.
+ */
+    public record Choice(Prices prices, double meanPrice) {
+        public static final Choice NONE = new Choice(Prices.NONE, 1);
+    }
+
+    /** A step for each class, and the events that it is forecast to make useful. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Ladder(int[] steps, double meanPrice, double usefulEvents) {}
+
+    /** Each key's hash, with its class in the bits that the table ignores. */
+    private long[] keys = new long[1024];
+
+    private int keyCount;
+    private final int[] keysByClass = new int[CLASSES];
+    private final double[] eventsByClass = new double[CLASSES];
+
+    /** Takes a main key's published count. */
+    void add(byte[] key, long count) {
+        if (count <= 0 || keyCount == MOST_KEYS) {
+            return;
+        }
+        int sizeClass = Math.min(CLASSES - 1, (int) (CLASSES_PER_DOUBLING * Math.log((double) count) / Math.log(2)));
+        if (keyCount == keys.length) {
+            keys = Arrays.copyOf(keys, 2 * keyCount);
+        }
+        keys[keyCount++] = (Prices.hash(key, 0, key.length) & ~CLASS_MASK) | (long) sizeClass << CLASS_SHIFT;
+        keysByClass[sizeClass]++;
+        eventsByClass[sizeClass] += (double) count;
+    }
+
+    /**
+     * The prices with the best forecast, or {@link Choice#NONE} if they gain too little.
+     *
+     * @param day with the caps that it would have without prices
+     * @param countedEvents all of the day before's, on listed keys and on others
+     * @param refused the share of the events that the caps are expected to refuse
+     */
+    Choice choose(Parameters day, double countedEvents, ListingLadder listing, double refused) {
+        Caps dearest = day.caps().priced(MOST_MEAN_PRICE);
+        if (keyCount == 0
+                || dearest.points() > CapChooser.MOST_POINTS
+                || day.tryCaps(dearest).isEmpty()) {
+            return Choice.NONE;
+        }
+        double events = Math.max(countedEvents, DoubleStream.of(eventsByClass).sum());
+        return new Search(Calibration.of(day).scale(0), events, listing, refused)
+                .best()
+                .map(ladder -> new Choice(tableOf(ladder), ladder.meanPrice))
+                .orElse(Choice.NONE);
+    }
+
+    /** Lagrange's method: at a given worth of a point, each class buys the price that gains it most beyond what that costs. */
+    private final class Search {
+        private final double scale;
+        private final double events;
+        private final ListingLadder listing;
+        private final double refused;
+
+        /** By class and step: the useful share of a key's day, if the mean price is the highest allowed. */
+        private final double[][] shares = new double[CLASSES][HIGHEST_STEP + 1];
+
+        Search(double scale, double events, ListingLadder listing, double refused) {
+            this.scale = scale;
+            this.events = events;
+            this.listing = listing;
+            this.refused = refused;
+            usedClasses()
+                    .forEach(each -> Arrays.setAll(shares[each], step -> usefulShare(each, step, MOST_MEAN_PRICE)));
+        }
+
+        Optional<Ladder> best() {
+            double withoutPrices = forecast(new int[CLASSES]).usefulEvents;
+            return DoubleStream.iterate(1, worth -> worth > 0.005, worth -> worth / 1.03)
+                    .mapToObj(this::ladderAt)
+                    .filter(ladder -> ladder.meanPrice <= MOST_MEAN_PRICE && pricedKeys(ladder) <= MOST_PRICED_KEYS)
+                    .filter(ladder -> ladder.usefulEvents > WORTHWHILE_GAIN * withoutPrices)
+                    .max(Comparator.comparingDouble(Ladder::usefulEvents));
+        }
+
+        private Ladder ladderAt(double worthOfPoint) {
+            int[] steps = new int[CLASSES];
+            usedClasses()
+                    .forEach(each -> steps[each] = IntStream.iterate(
+                                    0, step -> step <= HIGHEST_STEP, step -> step + STEP_DISTANCE)
+                            .boxed()
+                            .max(Comparator.comparingDouble(
+                                    step -> shares[each][step] - worthOfPoint * Prices.priceOf(step)))
+                            .orElseThrow());
+            return forecast(steps);
+        }
+
+        private Ladder forecast(int[] steps) {
+            double surcharges = usedClasses()
+                    .mapToDouble(each -> eventsByClass[each] * (Prices.priceOf(steps[each]) - 1))
+                    .sum();
+            double meanPrice = 1 + surcharges / events;
+            double useful = usedClasses()
+                    .mapToDouble(each -> eventsByClass[each] * usefulShare(each, steps[each], meanPrice))
+                    .sum();
+            return new Ladder(steps, meanPrice, useful);
+        }
+
+        private double usefulShare(int sizeClass, int step, double meanPrice) {
+            double count = Math.pow(2, (sizeClass + 0.5) / CLASSES_PER_DOUBLING);
+            double scales = count / (scale * Math.sqrt(meanPrice) * Prices.noiseFactor(step));
+            return DoubleStream.of(DRIFTS)
+                    .map(drift -> listing.usefulShare(drift * scales, refused))
+                    .average()
+                    .orElseThrow();
+        }
+    }
+
+    private IntStream usedClasses() {
+        return IntStream.range(0, CLASSES).filter(each -> keysByClass[each] > 0);
+    }
+
+    private int pricedKeys(Ladder ladder) {
+        return usedClasses()
+                .filter(each -> ladder.steps[each] > 0)
+                .map(each -> keysByClass[each])
+                .sum();
+    }
+
+    private Prices tableOf(Ladder ladder) {
+        Prices.Builder table = new Prices.Builder(pricedKeys(ladder));
+        for (int key = 0; key < keyCount; key++) {
+            int step = ladder.steps[(int) ((keys[key] & CLASS_MASK) >>> CLASS_SHIFT)];
+            if (step > 0) {
+                table.add(keys[key], step);
+            }
+        }
+        return table.build();
+    }
+}
