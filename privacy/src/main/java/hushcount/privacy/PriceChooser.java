@@ -42,10 +42,10 @@ public final class PriceChooser {
     private static final long CLASS_MASK = 0xFFFFL << CLASS_SHIFT;
 
     /**
- * A day's prices.
- *
- * @param meanPrice over the counted events of the day before. The day's points are multiplied by it, so that they refuse no more.
- */
+     * A day's prices.
+     *
+     * @param meanPrice over the counted events of the day before. The day's points are multiplied by it, so that they refuse no more.
+     */
     public record Choice(Prices prices, double meanPrice) {
         public static final Choice NONE = new Choice(Prices.NONE, 1);
     }
