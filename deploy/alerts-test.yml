@@ -54,3 +54,22 @@ tests:
             exp_annotations:
               summary: a does not answer.
               remedy: Start it, or 'hushcount admin replace' it. Its shards have no spare copy meanwhile.
+  # The store fails from the start. A closed day may take longer than the open one.
+  - interval: 1m
+    input_series:
+      - series: hushcount_store_behind_seconds{instance="a", part="open_day"}
+        values: 0+60x10
+      - series: hushcount_store_behind_seconds{instance="a", part="closed_days"}
+        values: 0+60x10
+      - series: hushcount_store_behind_seconds{instance="b", part="open_day"}
+        values: 1x10
+    alert_rule_test:
+      - { eval_time: 5m, alertname: BackupBehind }
+      - { eval_time: 9m, alertname: ClosedDayNotBackedUp }
+      - eval_time: 6m
+        alertname: BackupBehind
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The object store is over five minutes behind. After a power cut, releases would wait for it.
+              remedy: Run 'hushcount status', which gives the store's answer.

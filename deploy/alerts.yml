@@ -108,6 +108,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks its copy of a closed day."
           remedy: If 'hushcount status' says that no node has the day, run 'hushcount admin restore'.
+      - alert: BackupBehind
+        expr: max without (instance, part) (hushcount_store_behind_seconds{part!="closed_days"}) > 300
+        labels: { severity: warning }
+        annotations:
+          summary: The object store is over five minutes behind. After a power cut, releases would wait for it.
+          remedy: Run 'hushcount status', which gives the store's answer.
+      - alert: ClosedDayNotBackedUp
+        expr: max without (instance, part) (hushcount_store_behind_seconds{part="closed_days"}) > 3600
+        labels: { severity: warning }
+        annotations:
+          summary: The object store has lacked a closed day for an hour.
+          remedy: Run 'hushcount status', which names the day and the reason.
       - alert: TokenExpiring
         expr: min without (instance) (hushcount_token_expiry_timestamp_seconds) - time() < 7 * 86400
         labels: { severity: warning }

@@ -373,7 +373,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:
@@ -722,6 +722,7 @@ components:
       required: [published_minute, lag_seconds, withheld, nodes, problems]
       properties:
         published_minute: {type: [string, "null"], format: date-time}
+        backed_up_minute: {description: "The newest release that the object store holds whole, if the settings name a store.", type: string, format: date-time}
         lag_seconds: {description: Since the end of the oldest unpublished minute., type: number}
         oldest_report_seconds: {description: How old the news of some node may be., type: [number, "null"]}
         withheld:

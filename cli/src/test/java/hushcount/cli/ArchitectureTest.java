@@ -28,6 +28,7 @@ class ArchitectureTest {
                     "raft",
                     "catalogue",
                     "admin",
+                    "bucket",
                     "view",
                     "store",
                     "peer",

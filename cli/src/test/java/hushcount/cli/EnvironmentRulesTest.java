@@ -26,7 +26,7 @@ class EnvironmentRulesTest {
 
     private static final DescribedPredicate<JavaClass> SIMULATED = resideInAnyPackage(
                     "hushcount.server..", "hushcount.client..")
-            .and(DescribedPredicate.not(nameMatching(".*\\.server\\.(raft|http|peer|tls)\\..*"
+            .and(DescribedPredicate.not(nameMatching(".*\\.server\\.(raft|http|peer|tls|bucket)\\..*"
                     + "|.*\\.node\\.(Node|NodeMetrics|ProducerPort)(\\$.*)?"
                     + "|.*\\.client\\.(HushcountClient|NetworkTransport|HttpRoutes)(\\$.*)?")));
 

@@ -24,7 +24,7 @@ class PathArgumentsTest {
     void everyArgumentThatNamesAFileOrFolderRefusesAnAddress() {
         List<List<String>> lines = linesWithAnAddress(Main.commandLine(new String[0]), List.of());
 
-        assertThat(lines).contains(List.of("admin", "backup", ADDRESS), List.of("export", "--out", ADDRESS));
+        assertThat(lines).contains(List.of("admin", "config", "apply", ADDRESS), List.of("export", "--out", ADDRESS));
         for (List<String> line : lines) {
             String[] args = line.toArray(String[]::new);
             assertThatThrownBy(() -> Main.commandLine(args).parseArgs(args), "%s", line)

@@ -68,7 +68,11 @@ final class Backup {
                                 .backups
                                 .restore(
                                         new DayBackups.Upload(
-                                                file.getKey(), HexFormat.of().formatHex(key), Cluster.OPERATOR, true),
+                                                file.getKey(),
+                                                HexFormat.of().formatHex(key),
+                                                Cluster.OPERATOR,
+                                                true,
+                                                false),
                                         new ByteArrayInputStream(file.getValue()));
                     }));
         }

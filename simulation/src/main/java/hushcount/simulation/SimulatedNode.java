@@ -262,6 +262,9 @@ final class SimulatedNode {
                             new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()), world),
                     HeapLender.UNLIMITED,
                     LedgerLimits.TINY,
+                    _ -> {
+                        throw new UnsupportedOperationException("no scenario has an object store");
+                    },
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));

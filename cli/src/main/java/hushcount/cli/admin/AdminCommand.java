@@ -43,7 +43,7 @@ public final class AdminCommand {
     static final Duration POLL_PAUSE = Duration.ofMillis(250);
 
     private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
-    private static final String BACKUPS = "The folder of backups.";
+
     private static final String DAYS = "Only these UTC days, apart by commas.";
     private static final String NEW_ID = "The new node's name (default: n and the next number).";
 
@@ -192,6 +192,17 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "skip-store-check",
+            header = "Publish again after a restart, although the object store does not answer.",
+            description =
+                    "Only the store can tell a power cut from disks that were put back. Run this only if no disk or machine"
+                            + " was put back from a snapshot. Otherwise minutes are published again, under a second budget.")
+    void skipStoreCheck() throws IOException {
+        request(new AdminRequest.SkipStoreCheck());
+        System.out.println("The cluster goes on without the store's word.");
+    }
+
+    @Command(
             name = "begin",
             header = "Let a cluster count that was started from copies of the folders that 'init' wrote.",
             description =
@@ -214,15 +225,18 @@ public final class AdminCommand {
 
     @Command(
             name = "backup",
-            header = "Copy closed days, settings, tokens and the audit log into a folder.",
+            header = "Copy closed days, settings, tokens and the audit log into a folder or an object store.",
             description =
                     "It adds the days that the folder lacks. The files are encrypted, and restoring them takes admin/ca.key.")
     void backup(
-            @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
+            @Parameters(paramLabel = "PLACE", description = BackupPlace.HELP, converter = BackupPlace.Converter.class)
+                    BackupPlace place,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days)
             throws IOException {
-        new Backup(new BackupFolder(folder), connection.api(Role.OPERATOR)).run(days == null ? List.of() : days);
+        try (place) {
+            new Backup(place, place.open(), connection.api(Role.OPERATOR)).run(days == null ? List.of() : days);
+        }
     }
 
     @Command(
@@ -231,13 +245,16 @@ public final class AdminCommand {
             description =
                     "Days read exactly as they were published. Restoring undoes no change that the cluster remembers.")
     void restore(
-            @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
+            @Parameters(paramLabel = "PLACE", description = BackupPlace.HELP, converter = BackupPlace.Converter.class)
+                    BackupPlace place,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days,
             @Mixin AuthorityKey key)
             throws IOException {
-        new Restore(new BackupFolder(folder), connection.api(Role.OPERATOR), key.file(connection))
-                .run(days == null ? List.of() : days);
+        try (place) {
+            new Restore(place, place.open(), connection.api(Role.OPERATOR), key.file(connection))
+                    .run(days == null ? List.of() : days);
+        }
     }
 
     @Command(

@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
 /** Brings a folder of backups up to date. If it succeeds, all that the cluster has to back up is whole in the folder. */
-record Backup(BackupFolder backups, Api api) {
+record Backup(BackupPlace place, BackupFolder backups, Api api) {
     private static final String DRAFT = ".partial";
 
     private interface Content {
@@ -50,12 +50,11 @@ record Backup(BackupFolder backups, Api api) {
             }
             boolean changed = false;
             for (LocalDate day : chosen.isEmpty() ? contents.days() : chosen) {
-                changed |= parts.attemptIfNeeded(day, () -> update(backups.folder(day), contents));
+                changed |= parts.attemptIfNeeded(day, () -> update(day, contents, !chosen.isEmpty()));
             }
             parts.requireAll();
             if (!changed) {
-                System.out.println(
-                        contents.days().isEmpty() ? "No day is closed yet." : backups.root() + " is up to date.");
+                System.out.println(contents.days().isEmpty() ? "No day is closed yet." : place + " is up to date.");
             }
         }
     }
@@ -67,6 +66,7 @@ record Backup(BackupFolder backups, Api api) {
                 backups.files(DayBackups.CATALOGUE_SUFFIX).stream().skip(1).toList()) {
             Files.delete(older);
         }
+        place.checkIn();
     }
 
     private void replace(String file, String suffix) throws IOException {
@@ -74,16 +74,23 @@ record Backup(BackupFolder backups, Api api) {
             throw new Failure("that is not the name of a backup's file");
         }
         fetch(backups.root().resolve(file));
+        place.checkIn();
     }
 
     /** Returns whether the day lacked anything. */
-    private boolean update(DayFolder folder, DayBackups.Contents contents) throws IOException {
-        String releases = contents.releasesByDay().get(folder.day());
+    private boolean update(LocalDate day, DayBackups.Contents contents, boolean named) throws IOException {
+        String releases = contents.releasesByDay().get(day);
         if (releases == null) {
             throw new Failure("it is not a closed day of this cluster");
         }
+        if (!named && place.seemsToHold(day, contents)) {
+            return false;
+        }
+        DayFolder folder = place.checkOut(day);
         boolean unchecked = Files.exists(folder.path()) && folder.manifest().isEmpty();
-        return update(unchecked ? folder.secondCopy() : folder, contents, releases);
+        boolean changed = update(unchecked ? folder.secondCopy() : folder, contents, releases);
+        place.checkIn();
+        return changed;
     }
 
     private boolean update(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {

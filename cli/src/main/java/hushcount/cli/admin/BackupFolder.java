@@ -22,28 +22,50 @@ import java.util.stream.Stream;
 /**
  * A folder of backups: {@code cluster} names their cluster, each day has a folder that appears only when whole, and the
  * files of the controller and the catalogue lie beside them.
+ *
+ * @param name what messages call it
  */
-record BackupFolder(Path root) {
+record BackupFolder(Path root, String name) implements BackupPlace {
+    static final String LOCK = "lock";
     static final String PATH = "/v1/backups";
+
+    BackupFolder(Path root) {
+        this(root, root.toString());
+    }
+
+    @Override
+    public BackupFolder open() {
+        return this;
+    }
+
+    @Override
+    public DayFolder checkOut(LocalDate day) {
+        return folder(day);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
 
     /** What the cluster has to back up. Fails if this folder is another cluster's. */
     DayBackups.Contents contents(Api api) throws IOException {
         var contents = Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Contents.class);
         if (Files.exists(label())
                 && !Files.readString(label(), ISO_8859_1).strip().equals(contents.cluster())) {
-            throw new Failure(root + " holds backups of another cluster than " + contents.cluster()
-                    + ", which answered. If " + label() + " is only damaged, delete it.");
+            throw new Failure(name + " holds backups of another cluster than " + contents.cluster()
+                    + ", which answered. If its file '" + DayBackups.LABEL + "' is only damaged, delete it.");
         }
         return contents;
     }
 
     Path label() {
-        return root.resolve("cluster");
+        return root.resolve(DayBackups.LABEL);
     }
 
     /** Waits until no other backup writes here. The lock ends with the process at the latest. */
     Closeable lock() throws IOException {
-        FileChannel file = FileChannel.open(PrivateFiles.createDirectories(root).resolve("lock"), CREATE, WRITE);
+        FileChannel file = FileChannel.open(PrivateFiles.createDirectories(root).resolve(LOCK), CREATE, WRITE);
         if (file.tryLock() == null) {
             System.err.println("Waiting for another backup into " + root + " to end.");
             file.lock();
@@ -55,7 +77,8 @@ record BackupFolder(Path root) {
         return new DayFolder(day, root.resolve(day.toString()));
     }
 
-    List<LocalDate> days() throws IOException {
+    @Override
+    public List<LocalDate> days() throws IOException {
         return names().filter(name -> name.matches("\\d{4}-\\d\\d-\\d\\d"))
                 .map(LocalDate::parse)
                 .toList();

@@ -17,6 +17,8 @@ import tools.jackson.core.JacksonException;
 
 /** One day in a folder of backups. */
 record DayFolder(LocalDate day, Path path) {
+    static final String MANIFEST = "manifest.json";
+
     record Checksum(long bytes, long crc32c) {}
 
     /**
@@ -100,6 +102,6 @@ record DayFolder(LocalDate day, Path path) {
     }
 
     private Path manifestFile() {
-        return path.resolve("manifest.json");
+        return path.resolve(MANIFEST);
     }
 }

@@ -3,11 +3,15 @@ package hushcount.cli.admin;
 import static hushcount.cli.admin.DayFolder.nameOf;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.DayBackups.RestoredController;
+import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.store.AuthenticatedStream;
 import hushcount.server.store.BackupCipher;
 import hushcount.server.tls.Certificates;
@@ -19,9 +23,11 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -30,8 +36,13 @@ import tools.jackson.databind.JsonNode;
  *
  * @param keyFile the authority's; backups of stored format 1 need none
  */
-record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
+record Restore(
+        BackupPlace place,
+        BackupFolder backups,
+        Api api,
+        @Nullable Path keyFile) {
     private static final int DAMAGED = 400;
+    private static final int CONFLICT = 409;
     private static final int PAST_RETENTION = 410;
 
     private record Merged(Path file, RestoredController answer) {}
@@ -39,10 +50,11 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
     /** With no day chosen, takes every day that is here. */
     void run(List<LocalDate> chosen) throws IOException {
         var _ = backups.contents(api);
-        List<LocalDate> days = chosen.isEmpty() ? backups.days() : chosen;
+        List<LocalDate> days = chosen.isEmpty() ? place.days() : chosen;
+        List<Checkpoint> checkpoints = place instanceof BackupBucket bucket ? bucket.checkpoints() : List.of();
         List<Path> controllerFiles = backups.files(DayBackups.CONTROLLER_SUFFIX);
-        if (days.isEmpty() && controllerFiles.isEmpty()) {
-            throw new Failure(backups.root() + " holds no backup. Give the folder that 'admin backup' was given.");
+        if (days.isEmpty() && checkpoints.isEmpty() && controllerFiles.isEmpty()) {
+            throw new Failure(place + " holds no backup. Give the folder that 'admin backup' was given.");
         }
         Parts parts = new Parts("restored");
         // Revoked tokens and a larger budget must end first, since days take long.
@@ -61,8 +73,21 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
             parts.attempt(nameOf(file), () -> upload(file, Map.of()).require());
         }
-        for (LocalDate day : days) {
-            parts.attemptIfNeeded(day, () -> restore(backups.folder(day), !chosen.isEmpty()));
+        Set<LocalDate> remaining = new LinkedHashSet<>(days);
+        for (Checkpoint checkpoint : checkpoints) {
+            LocalDate day = LocalDate.ofEpochDay(checkpoint.day());
+            if (place instanceof BackupBucket bucket && (chosen.isEmpty() || chosen.contains(day))) {
+                String name = checkpoint.closed()
+                        ? day.toString()
+                        : day + ", up to " + Minutes.format(checkpoint.minute()) + ",";
+                if (parts.attemptIfNeeded(name, () -> restore(bucket, checkpoint, !chosen.isEmpty()))
+                        || !place.days().contains(day)) {
+                    remaining.remove(day);
+                }
+            }
+        }
+        for (LocalDate day : remaining) {
+            parts.attemptIfNeeded(day, () -> restore(place.checkOut(day), !chosen.isEmpty()));
         }
         finish(merged);
         parts.requireAll();
@@ -110,6 +135,30 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         JsonNode answer = upload(file, Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)))
                 .require();
         return new Merged(file, Json.MAPPER.treeToValue(answer, RestoredController.class));
+    }
+
+    /** Sends only the plan of a day that the cluster has stored by itself, and waits until the nodes have fetched the rest. */
+    private boolean restore(BackupBucket bucket, Checkpoint checkpoint, boolean named) throws IOException {
+        StoreAddress ofNodes = backups.contents(api).store();
+        if (ofNodes == null || !ofNodes.namesSameFolderAs(bucket.address())) {
+            throw new Failure(
+                    "the nodes fetch it themselves, and their settings do not name this store. Apply settings with it as store.url, and restore again.");
+        }
+        String day = Minutes.formatDay(checkpoint.day());
+        Path plan = bucket.download(checkpoint.planName());
+        Map<String, String> inStore = Map.of(DayBackups.IN_STORE_HEADER, "true");
+        Api.Response answer = upload(day + ".plan", plan, inStore);
+        while (answer.status() == DayBackups.SHARDS_FIRST) {
+            Deadline.sleep(AdminCommand.POLL_PAUSE);
+            answer = upload(day + ".plan", plan, inStore);
+        }
+        if (!named && (answer.status() == PAST_RETENTION || (answer.status() == CONFLICT && !checkpoint.closed()))) {
+            System.out.println(
+                    day + " is left out: " + answer.json().path("detail").asString(""));
+            return false;
+        }
+        answer.require();
+        return true;
     }
 
     /** Sends every sound file of a day. Returns false if the day has expired, which fails only one that was named. */

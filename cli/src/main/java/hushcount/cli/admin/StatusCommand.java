@@ -105,6 +105,9 @@ public final class StatusCommand implements Callable<Integer> {
         Double lag = status.lastReleaseLagSeconds();
         lines.add("Published   " + (status.publishedMinute() == null ? "nothing yet" : status.publishedMinute())
                 + (lag == null ? "" : ", " + seconds(lag) + " after the minute ended"));
+        if (status.backedUpMinute() != null) {
+            lines.add("Backed up   " + status.backedUpMinute());
+        }
         Status.Withheld withheld = status.withheld();
         if (withheld != null) {
             lines.add("WITHHELD    " + withheld.minute() + ", for " + seconds(status.lagSeconds()));

@@ -221,7 +221,8 @@ class BackupFolderIT {
                 listed ? Map.of(DAY, releases) : Map.of(),
                 listed ? Map.of(DAY, givenUp) : Map.of(),
                 halted ? null : CONTROLLER,
-                CATALOGUE);
+                CATALOGUE,
+                null);
     }
 
     private void transfer(HttpExchange exchange) throws IOException {

@@ -27,6 +27,7 @@ import java.util.List;
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
+    @JsonSubTypes.Type(name = "skip-store-check", value = AdminRequest.SkipStoreCheck.class),
     @JsonSubTypes.Type(name = "claim", value = AdminRequest.Claim.class),
     @JsonSubTypes.Type(name = "begin", value = AdminRequest.Begin.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
@@ -75,6 +76,9 @@ public sealed interface AdminRequest {
 
     /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
     record DeclareMoved() implements AdminRequest {}
+
+    /** The operator's word, in place of a silent object store's, that no disk was put back. */
+    record SkipStoreCheck() implements AdminRequest {}
 
     /** The word of whoever has the authority's key that there is no backup of tokens and settings to restore. */
     record Claim(String proof) implements AdminRequest {}

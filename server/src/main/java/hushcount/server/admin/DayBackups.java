@@ -1,7 +1,10 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import hushcount.server.bucket.Bucket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
+import hushcount.server.settings.StoreAddress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -9,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -19,12 +23,17 @@ import tools.jackson.databind.annotation.JsonNaming;
  * TIME.controller}, and the catalogue is {@code TIME.catalogue}. The methods block, and throw {@link Refusal}.
  */
 public interface DayBackups {
+    /** The file that names the cluster of a folder of backups. */
+    String LABEL = "cluster";
+
     String CONTROLLER_SUFFIX = ".controller";
     String CATALOGUE_SUFFIX = ".catalogue";
     /** Carries {@link Upload#fileKey}. */
     String KEY_HEADER = "Hushcount-File-Key";
     /** With the value {@code true}, asks for {@link Upload#keepOwnToken}. */
     String KEEP_TOKEN_HEADER = "Hushcount-Keep-Own-Token";
+    /** With the value {@code true}, asks for {@link Upload#shardsInStore}. */
+    String IN_STORE_HEADER = "Hushcount-Shards-In-Store";
     /** The HTTP status that refuses a plan until its day's shards are in. */
     int SHARDS_FIRST = 424;
 
@@ -38,6 +47,7 @@ public interface DayBackups {
      * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
      *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
      * @param catalogue the name of the catalogue's file; null if none was ever stored
+     * @param store the settings' object store, if they have one
      */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     record Contents(
@@ -48,7 +58,10 @@ public interface DayBackups {
             Map<LocalDate, String> releasesByDay,
             Map<LocalDate, List<Integer>> givenUpShardsByDay,
             @Nullable String controller,
-            @Nullable String catalogue) {
+            @Nullable String catalogue,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            StoreAddress store) {
         /** For a day that is not listed, the fewest that it can have. */
         public int counterShardsOf(LocalDate day) {
             return counterShardsByDay.getOrDefault(day, counterShards);
@@ -64,8 +77,10 @@ public interface DayBackups {
      *
      * @param fileKey in hex; null for a file of stored format 1
      * @param keepOwnToken the caller has more files to send, so its token stays even if the backup has it revoked
+     * @param shardsInStore for a plan from the cluster's object store, from which the nodes take the shards themselves. It is answered
+     *     with {@link #SHARDS_FIRST} until they have.
      */
-    record Upload(String file, @Nullable String fileKey, Token caller, boolean keepOwnToken) {}
+    record Upload(String file, @Nullable String fileKey, Token caller, boolean keepOwnToken, boolean shardsInStore) {}
 
     /**
      * What restoring the controller's file came to.
@@ -82,6 +97,14 @@ public interface DayBackups {
             Map<String, String> renamedTokens,
             List<String> returnedNodes,
             List<NodeAddress> revokedCertificates) {}
+
+    /** The sizes of a backup's files in an object store. All start with a year, which spares listing the many objects beside them. */
+    static NavigableMap<String, Long> namesIn(Bucket bucket) throws IOException {
+        NavigableMap<String, Long> sizes = bucket.list("1");
+        sizes.putAll(bucket.list("2"));
+        sizes.keySet().removeIf(name -> !name.matches("\\d{4}-\\d\\d-\\d\\d(T|(/checked)?/)\\w[\\w.-]*"));
+        return sizes;
+    }
 
     Contents contents();
 

@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  * @param withheld why the next release is overdue; null if it is not
  * @param oldestReportSeconds how old the news of some node may be; null while that is unknown
  * @param problems faults that have not stopped releases
+ * @param backedUpMinute the newest release that the object store is known to hold whole
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record Status(
@@ -32,7 +34,8 @@ public record Status(
         int movingShards,
         int leaderlessShards,
         @Nullable Double oldestReportSeconds,
-        List<String> problems) {
+        List<String> problems,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute) {
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null
@@ -79,7 +82,25 @@ public record Status(
                 movingShards,
                 leaderlessShards,
                 oldestReportSeconds,
-                newProblems);
+                newProblems,
+                backedUpMinute);
+    }
+
+    public Status withBackedUp(Instant minute) {
+        return new Status(
+                cluster,
+                controller,
+                clock,
+                publishedMinute,
+                lagSeconds,
+                lastReleaseLagSeconds,
+                withheld,
+                nodes,
+                movingShards,
+                leaderlessShards,
+                oldestReportSeconds,
+                problems,
+                minute);
     }
 
     /**

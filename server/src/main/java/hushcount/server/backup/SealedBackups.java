@@ -1,5 +1,6 @@
 package hushcount.server.backup;
 
+import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayBackups;
@@ -9,10 +10,13 @@ import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.ControllerBackup;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.counter.CounterService;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.Peers;
+import hushcount.server.settings.StoreSettings;
 import hushcount.server.store.AuthenticatedStream;
 import hushcount.server.store.BackupCipher;
 import hushcount.server.view.Day;
@@ -35,9 +39,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -62,22 +68,30 @@ public final class SealedBackups implements DayBackups {
     private final Backups archives;
     private final CatalogueBackups catalogues;
     private final BackupCipher cipher;
+    private final StoreRestore store;
 
     public SealedBackups(
+            Environment env,
+            Peers peers,
             Genesis genesis,
             PublicKey authority,
             ControllerLink controller,
-            Backups archives,
+            CounterService counter,
             CatalogueStore catalogue) {
         catalogues = new CatalogueBackups(catalogue);
         this.genesis = genesis;
         this.controller = controller;
-        this.archives = archives;
+        archives = counter.backups();
+        store = new StoreRestore(env, peers, controller, counter.remoteDays());
         byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(genesis.countKey().k0())
                 .putLong(genesis.countKey().k1())
                 .array();
         this.cipher = new BackupCipher(secret, authority);
+    }
+
+    public BackupCipher cipher() {
+        return cipher;
     }
 
     @Override
@@ -108,7 +122,10 @@ public final class SealedBackups implements DayBackups {
                 view.progress().halted()
                         ? null
                         : controllerFile(view.topology().origin().firstMinute()),
-                catalogues.fileOf(view).orElse(null));
+                catalogues.fileOf(view).orElse(null),
+                Optional.ofNullable(view.schedule().store())
+                        .map(StoreSettings::address)
+                        .orElse(null));
     }
 
     @Override
@@ -140,8 +157,10 @@ public final class SealedBackups implements DayBackups {
                 return Map.of("restored", file);
             }
             Part part = parse(file);
-            if (part.shard() == PLAN) {
-                restorePlan(upload.caller().name(), openJson(upload, in, ClosedDay.class));
+            if (part.shard() == PLAN && upload.shardsInStore()) {
+                restoreFromStore(upload.caller().name(), openJson(upload, in, ClosedDay.class));
+            } else if (part.shard() == PLAN) {
+                restorePlan(upload.caller().name(), openJson(upload, in, ClosedDay.class), this::shardsAreIn);
             } else {
                 View view = await(controller.freshView());
                 closedDay(part, view);
@@ -156,14 +175,24 @@ public final class SealedBackups implements DayBackups {
     }
 
     /** A longer archive proves the earlier end too, so the shards of such a day can go in while it is read. */
-    private void restorePlan(String operator, ClosedDay backup) {
+    private void restorePlan(String operator, ClosedDay backup, Predicate<Day> shardsAreIn) {
         try {
             await(controller.restore(new Protocol.Restoration(operator, backup, false)));
         } catch (Refusal refusal) {
-            if (refusal.status() != SHARDS_FIRST || !shardsAreIn(backup.day())) {
+            if (refusal.status() != SHARDS_FIRST || !shardsAreIn.test(backup.day())) {
                 throw refusal;
             }
             await(controller.restore(new Protocol.Restoration(operator, backup, true)));
+        }
+    }
+
+    /** An old day is not waited for, since it is read from the store in any case. */
+    private void restoreFromStore(String operator, ClosedDay backup) {
+        restorePlan(operator, backup, day -> store.fetch(await(controller.freshView()), day));
+        View view = await(controller.freshView());
+        Day day = closedDay(new Part(backup.day().number(), PLAN), view);
+        if (!day.offloaded() && !store.fetch(view, day)) {
+            throw new Refusal(SHARDS_FIRST, "The nodes are still taking the day from the object store.");
         }
     }
 

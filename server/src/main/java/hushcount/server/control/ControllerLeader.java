@@ -38,6 +38,8 @@ import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
+import hushcount.server.control.witness.OutsideWitness;
+import hushcount.server.control.witness.StoreCheck;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
@@ -73,7 +75,8 @@ final class ControllerLeader {
             SurvivorCheck survivorCheck,
             CounterReader counters,
             KnownKeysDrafter drafter,
-            LocalFiles files) {}
+            LocalFiles files,
+            OutsideWitness store) {}
 
     private final Environment env;
     private final Office office;
@@ -88,6 +91,7 @@ final class ControllerLeader {
     private final CataloguePlanner catalogues;
     private final WitnessedLog log;
     private final SaltGuard salts;
+    private final StoreCheck storeCheck;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
@@ -108,7 +112,11 @@ final class ControllerLeader {
         catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
-        salts = new SaltGuard(env, office.peers());
+        storeCheck = new StoreCheck(env, office.store());
+        salts = new SaltGuard(
+                env,
+                office.peers(),
+                state -> storeCheck.allowsNewSalt(state.policy().settings().store(), state.progress()));
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
     }
 
@@ -159,11 +167,17 @@ final class ControllerLeader {
     }
 
     private void agree() throws ExecutionException, InterruptedException, TimeoutException {
+        log.commit(storeCheck
+                .takeForgottenMinute(state().progress())
+                .flatMap(minute -> Calendar.noticeRollback(state(), minute, 0)));
         Optional<ControllerState> agreeing = Calendar.agree(state(), nodeReports);
         if (agreeing.isPresent()) {
-            log.commit(Optional.of(salts.admit(state(), agreeing.get())));
+            log.commit(salts.admit(state(), agreeing.get()));
         } else if (hasHeardAllThatRun()) {
             log.commit(salts.review(state()));
+        }
+        if (agreeing.isPresent() && state().progress().agreed() != null) {
+            storeCheck.cancel();
         }
     }
 
@@ -200,12 +214,19 @@ final class ControllerLeader {
                 // A test clock may stand exactly at the end of an unpublished minute.
                 lagMillis(now) < 0 ? 0 : Math.max(1, lagMillis(now)) / 1000.0,
                 lastReleaseLagSeconds,
-                overdue() ? diagnosis.withheld() : clockWatch.withheld(state(), steadyMillis()),
+                overdue()
+                        ? storeCheck
+                                .waitsBecause()
+                                .filter(_ -> !state().progress().halted())
+                                .map(diagnosis::withheldForStore)
+                                .orElseGet(diagnosis::withheld)
+                        : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),
                 diagnosis.movingShards(),
                 diagnosis.leaderlessShards(),
                 reportAges.oldestSeconds(state().topology().roster().nodes(), steadyMillis()),
-                diagnosis.problems());
+                diagnosis.problems(),
+                null);
         return new ShrunkGroups(
                         state().topology(),
                         nodeReports,
@@ -248,6 +269,10 @@ final class ControllerLeader {
                 Json.MAPPER
                         .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                         .valueToTree(decision.answer()));
+    }
+
+    StoreCheck storeCheck() {
+        return storeCheck;
     }
 
     /** Throws {@link Refusal} while this leader is too new to tell whether a release is withheld. */

@@ -4,12 +4,15 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Status;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Auditing;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
+import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.reports.Heartbeat;
@@ -18,6 +21,7 @@ import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -42,6 +46,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +77,8 @@ public final class ControllerService implements AutoCloseable {
     private final CounterReader counters;
     private final KnownKeysDrafter drafter;
     private final LocalFiles files;
+    private final OutsideWitness store;
+    private volatile UnaryOperator<Status> backupNews = UnaryOperator.identity();
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
@@ -99,7 +106,9 @@ public final class ControllerService implements AutoCloseable {
             SurvivorCheck survivorCheck,
             CounterReader counters,
             KnownKeysDrafter drafter,
-            LocalFiles files) {
+            LocalFiles files,
+            OutsideWitness store) {
+        this.store = store;
         this.env = env;
         warnings.noteWorking(env.nanoTime());
         this.survivorCheck = survivorCheck;
@@ -135,6 +144,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));
         peers.register(PeerMethod.AUDIT, request -> audit(Json.read(request, ControllerState.AuditEntry.class)));
+        peers.register(PeerMethod.OFFLOAD_DAYS, request -> offload(Json.read(request, Protocol.Offload.class)));
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
         peers.register(
                 PeerMethod.RESTORE_CONTROLLER,
@@ -146,6 +156,16 @@ public final class ControllerService implements AutoCloseable {
     public boolean ready() {
         Replica local = replica;
         return local != null && WORKING.contains(local.status().role());
+    }
+
+    public boolean leads() {
+        Replica local = replica;
+        return local != null && local.isLeader();
+    }
+
+    /** Lets the leader's node, which backs the cluster up, add to each status how that goes. */
+    public void addToStatus(UnaryOperator<Status> news) {
+        backupNews = news;
     }
 
     /** Why this node's replica, if it has one, does not work. */
@@ -228,7 +248,7 @@ public final class ControllerService implements AutoCloseable {
 
     /** A leader that has just lost its majority must not report that all is well. */
     private CompletableFuture<byte[]> status() {
-        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(ControllerLeader::status)));
+        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(term -> backupNews.apply(term.status()))));
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
@@ -245,13 +265,21 @@ public final class ControllerService implements AutoCloseable {
                 && founding.genesis().onTestClock()) {
             leader.prepareToMoveClock();
         }
-        return leader.carryOut(order.operator(), admin -> {
+        boolean skips = order.request() instanceof AdminRequest.SkipStoreCheck;
+        Protocol.Outcome outcome = leader.carryOut(order.operator(), admin -> {
+            if (skips && leader.storeCheck().waitsBecause().isEmpty()) {
+                throw new Refusal(409, "No release waits for the object store.");
+            }
             founding.admit(order.request(), admin.state().progress());
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();
             }
             return Auditing.decide(admin, order.request());
         });
+        if (skips && outcome.status() == 200) {
+            leader.storeCheck().skip();
+        }
+        return outcome;
     }
 
     private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {
@@ -272,6 +300,10 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {
         return ask(leader -> leader.carryOut("", admin -> Auditing.add(admin.state(), entry)));
+    }
+
+    private CompletableFuture<byte[]> offload(Protocol.Offload order) {
+        return ask(leader -> leader.carryOut("", admin -> new StoreOrders(admin.state()).offload(order)));
     }
 
     private CompletableFuture<byte[]> backUp() {
@@ -362,7 +394,17 @@ public final class ControllerService implements AutoCloseable {
             current = new ControllerLeader(
                     env,
                     new ControllerLeader.Office(
-                            founding, peers, local, machine, board, clock, survivorCheck, counters, drafter, files),
+                            founding,
+                            peers,
+                            local,
+                            machine,
+                            board,
+                            clock,
+                            survivorCheck,
+                            counters,
+                            drafter,
+                            files,
+                            store),
                     rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);

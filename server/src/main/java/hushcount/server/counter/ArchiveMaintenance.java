@@ -5,6 +5,7 @@ import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.server.counter.copy.Archivist;
 import hushcount.server.counter.copy.PeerFiles;
+import hushcount.server.counter.copy.RemoteDays;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
@@ -33,6 +34,7 @@ final class ArchiveMaintenance implements AutoCloseable {
     private final Copies copies;
     private final ClusterView views;
     private final PeerFiles peerFiles;
+    private final RemoteDays remoteDays;
     private final Runnable onChange;
     private final Worker worker;
     private final ShardWorkers lanes;
@@ -48,7 +50,14 @@ final class ArchiveMaintenance implements AutoCloseable {
 
     private record ShardDay(Archivist shard, int day) {}
 
-    ArchiveMaintenance(Environment env, Copies copies, ClusterView views, PeerFiles peerFiles, Runnable onChange) {
+    ArchiveMaintenance(
+            Environment env,
+            Copies copies,
+            ClusterView views,
+            PeerFiles peerFiles,
+            RemoteDays remoteDays,
+            Runnable onChange) {
+        this.remoteDays = remoteDays;
         this.env = env;
         worker = new Worker(env, "counter-archives", this::step);
         lanes = new ShardWorkers(env, "counter-archives", Urgency.BULK, MOST_LANES);
@@ -84,6 +93,7 @@ final class ArchiveMaintenance implements AutoCloseable {
             }
             enforced = due;
         }
+        remoteDays.evict(view, copies.all());
         shards.forEach(shard -> shard.mergeRuns(view));
         shards.forEach(shard -> shard.confirmArchives(view));
         if (env.nanoTime() - nextArchiveNanos >= 0) {
@@ -123,6 +133,12 @@ final class ArchiveMaintenance implements AutoCloseable {
                     LOG.warn("Counts of {} are missing here: {}", Minutes.formatDay(next.day()), e.getMessage());
                 }
                 warnedOfRepair = true;
+                if (view.schedule().store() != null) {
+                    var _ = remoteDays.fetch(
+                            view.schedule().day(next.day()).orElseThrow(),
+                            next.shard().number(),
+                            false);
+                }
             }
         }
         if (toRepair.isEmpty()) {

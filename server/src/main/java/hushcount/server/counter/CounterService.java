@@ -10,6 +10,7 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.PeerFiles;
+import hushcount.server.counter.copy.RemoteDays;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
@@ -49,6 +50,7 @@ public final class CounterService implements AutoCloseable {
     private final ReadServer server;
     private final CounterReader reader;
     private final Backups backups;
+    private final RemoteDays remoteDays;
     private final Worker handing;
 
     public CounterService(
@@ -68,9 +70,9 @@ public final class CounterService implements AutoCloseable {
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, views, driver::wake);
-        maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);
-        server = new ReadServer(
-                env, peers, views, hasher, files, shard -> copies.get(shard).map(ShardCopy::store));
+        remoteDays = new RemoteDays(env, views, disk, copies::get);
+        maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, remoteDays, driver::wake);
+        server = new ReadServer(env, peers, views, hasher, files, this::store, remoteDays);
         reader = new ClusterReader(env, genesis, peers);
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         Handover handover = new Handover(directory.resolve("handover"), peerFiles, backups);
@@ -133,6 +135,15 @@ public final class CounterService implements AutoCloseable {
         return copies.all().stream().anyMatch(ShardCopy::isLoading);
     }
 
+    public RemoteDays remoteDays() {
+        return remoteDays;
+    }
+
+    /** Empty unless this node holds the shard. */
+    public Optional<ShardStore> store(int shard) {
+        return copies.get(shard).map(ShardCopy::store);
+    }
+
     public Backups backups() {
         return backups;
     }
@@ -168,6 +179,7 @@ public final class CounterService implements AutoCloseable {
         checkpointer.close();
         maintenance.close();
         handing.close();
+        remoteDays.close();
         server.close();
         copies.close();
     }

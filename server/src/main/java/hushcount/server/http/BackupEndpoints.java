@@ -30,7 +30,8 @@ record BackupEndpoints(DayBackups backups) {
                 exchange.segment(),
                 headers.get(DayBackups.KEY_HEADER),
                 exchange.token(),
-                Boolean.parseBoolean(headers.get(DayBackups.KEEP_TOKEN_HEADER)));
+                Boolean.parseBoolean(headers.get(DayBackups.KEEP_TOKEN_HEADER)),
+                Boolean.parseBoolean(headers.get(DayBackups.IN_STORE_HEADER)));
         exchange.reply().json(backups.restore(upload, exchange.body(MOST_MEBIBYTES, 0)));
     }
 }

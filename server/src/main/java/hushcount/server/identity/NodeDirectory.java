@@ -12,6 +12,10 @@ public record NodeDirectory(Path root) {
         return root.resolve("tls");
     }
 
+    public Path storeCredentials() {
+        return root.resolve("store-credentials");
+    }
+
     public Path foundingPermit() {
         return root.resolve("founding-permit");
     }

@@ -2,6 +2,9 @@ package hushcount.server.node;
 
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.server.bucket.Bucket;
+import hushcount.server.bucket.S3Bucket;
+import hushcount.server.bucket.StoreCredentials;
 import hushcount.server.http.HttpApi;
 import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
@@ -11,6 +14,7 @@ import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.host.RatisHost;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.store.SystemCalls;
 import hushcount.server.tls.NodeCredentials;
@@ -25,7 +29,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +88,7 @@ public final class Node implements AutoCloseable {
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
                 LedgerLimits.DEFAULT,
+                buckets(directory),
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));
@@ -114,6 +121,14 @@ public final class Node implements AutoCloseable {
                 config.genesis().clusterId(),
                 Program.VERSION,
                 self.port());
+    }
+
+    /** The store's client is loaded at its first use, so that it costs a start nothing. */
+    private static Bucket.Opener buckets(NodeDirectory directory) {
+        Map<StoreAddress, Bucket> opened = new ConcurrentHashMap<>();
+        return address -> opened.computeIfAbsent(
+                address,
+                _ -> new S3Bucket(address, new StoreCredentials(System::getenv, directory.storeCredentials())));
     }
 
     private static byte[] install(byte[] credentials, NodeDirectory directory) {

@@ -4,6 +4,9 @@ import hushcount.env.Environment;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
+import hushcount.server.backup.continuous.ContinuousBackup;
+import hushcount.server.backup.continuous.ReleaseMarks;
+import hushcount.server.bucket.Bucket;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.ControllerService;
 import hushcount.server.control.Founding;
@@ -90,6 +93,7 @@ public final class Services implements AutoCloseable {
             Raft replicas,
             HeapLender heap,
             LedgerLimits limits,
+            Bucket.Opener buckets,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -139,7 +143,8 @@ public final class Services implements AutoCloseable {
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
                     new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
-                    files));
+                    files,
+                    new ReleaseMarks(env, genesis, buckets)));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,
@@ -162,7 +167,19 @@ public final class Services implements AutoCloseable {
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
-            backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
+            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue);
+            ContinuousBackup continuous = running.keep(new ContinuousBackup(
+                    env,
+                    genesis,
+                    data.resolve("store-upload"),
+                    anyCell,
+                    link,
+                    controller::leads,
+                    counter,
+                    backups,
+                    buckets,
+                    metrics));
+            controller.addToStatus(continuous::addTo);
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;

@@ -68,6 +68,13 @@ public final class PeerMethod {
     /** A day's last publication, answered with the origin that its archive records. */
     public static final int DAY_ORIGIN = 58;
 
+    /** To a holder of a counter shard: a release, answered with where the object store has it once that is so. */
+    public static final int UPLOAD_SHARD = 110;
+    /** To a holder of a counter shard: a closed day to take from the object store, answered with whether it has it by now. */
+    public static final int FETCH_SHARD = 111;
+    /** To the controller's leader: the days that the nodes need not keep, since the object store has them. */
+    public static final int OFFLOAD_DAYS = 112;
+
     /** To any node of the controller: minutes for which a salt is to be used, answered with whether they are still free. */
     public static final int CLAIM_SALT = 68;
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */

@@ -1,5 +1,6 @@
 package hushcount.server.settings;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.WatchList;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionDays how long a closed day stays readable; 0 keeps it for ever
  * @param cellSize how many nodes a cell should have, from now on; null leaves it to the cluster
  * @param watch for the days on which the catalogue names releases; stored formats 1 to 3 have the default
+ * @param store from now on; null if there is none
  */
 public record Settings(
         Parameters privacy,
@@ -20,7 +22,8 @@ public record Settings(
         Duration earliness,
         int retentionDays,
         @Nullable Integer cellSize,
-        WatchList watch) {
+        WatchList watch,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store) {
     public static final Settings DEFAULT =
             new Settings(Parameters.DEFAULT, Duration.ofHours(1), Duration.ofMinutes(5), 0);
 
@@ -42,7 +45,18 @@ public record Settings(
         }
     }
 
-    /** Settings that leave the cells to the cluster. */
+    /** Settings without an object store. */
+    public Settings(
+            Parameters privacy,
+            Duration lateness,
+            Duration earliness,
+            int retentionDays,
+            @Nullable Integer cellSize,
+            WatchList watch) {
+        this(privacy, lateness, earliness, retentionDays, cellSize, watch, null);
+    }
+
+    /** Settings that also leave the cells to the cluster. */
     public Settings(Parameters privacy, Duration lateness, Duration earliness, int retentionDays) {
         this(privacy, lateness, earliness, retentionDays, null, WatchList.DEFAULT);
     }
@@ -52,11 +66,11 @@ public record Settings(
         RuleVersions own = privacy.versions();
         return own.capRule() <= rules.capRule() && own.estimator() <= rules.estimator()
                 ? this
-                : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize, watch);
+                : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize, watch, store);
     }
 
     public Settings withCellSize(int nodes) {
-        return new Settings(privacy, lateness, earliness, retentionDays, nodes, watch);
+        return new Settings(privacy, lateness, earliness, retentionDays, nodes, watch, store);
     }
 
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */

@@ -2,6 +2,7 @@ package hushcount.server.settings;
 
 import static java.util.Objects.requireNonNullElse;
 
+import hushcount.formats.Json;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Lookups;
@@ -47,6 +48,8 @@ public final class SettingsToml {
             "watch.share",
             "watch.points",
             "retention.days",
+            "store.url",
+            "store.local_days",
             "cluster.cell_size");
 
     private SettingsToml() {}
@@ -63,7 +66,17 @@ public final class SettingsToml {
                         root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
                         Settings.DEFAULT.retentionDays()),
                 root.table("cluster").positiveInteger("cell_size", Integer.MAX_VALUE),
-                watch(root.table("watch"), parameters));
+                watch(root.table("watch"), parameters),
+                store(root.table("store")));
+    }
+
+    private static @Nullable StoreSettings store(TomlTable table) {
+        String url = table.text("url");
+        Integer localDays = table.positiveInteger("local_days", Integer.MAX_VALUE);
+        if (url == null && localDays != null) {
+            throw new IllegalArgumentException("store.local_days needs store.url, where the older days go");
+        }
+        return url == null ? null : new StoreSettings(StoreAddress.parse(url), localDays);
     }
 
     /** The default gives way where it does not fit, but a watch list that was asked for must. */
@@ -149,6 +162,11 @@ public final class SettingsToml {
         }
         if (settings.retentionDays() > 0) {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
+        }
+        StoreSettings store = settings.store();
+        if (store != null) {
+            lines.addAll(List.of("\n[store]", "url = " + Json.MAPPER.writeValueAsString(store.address())));
+            addIfGiven(lines, "local_days", store.localDays());
         }
         if (settings.cellSize() != null) {
             lines.addAll(List.of("\n[cluster]", "cell_size = " + settings.cellSize()));

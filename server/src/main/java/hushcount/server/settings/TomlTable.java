@@ -60,6 +60,11 @@ final class TomlTable {
     }
 
     @Nullable
+    String text(String name) {
+        return read(name, "text in quotes", JsonNode::stringValueOpt);
+    }
+
+    @Nullable
     Double number(String name) {
         return read(
                 name,

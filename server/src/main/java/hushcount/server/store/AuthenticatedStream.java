@@ -41,6 +41,10 @@ public final class AuthenticatedStream {
         this.secret = secret.clone();
     }
 
+    public static long sealedBytes(long plainBytes) {
+        return 1 + SALT_BYTES + plainBytes + (plainBytes / BLOCK_BYTES + 1) * TAG_BYTES;
+    }
+
     public void seal(String name, InputStream plain, OutputStream out) throws IOException {
         byte[] salt = new byte[SALT_BYTES];
         new SecureRandom().nextBytes(salt);

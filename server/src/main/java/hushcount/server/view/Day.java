@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param closing the last publication of a closed day; null while it is open, or if it was abandoned before its first
  * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
  * @param orderedRises of the caps, for the ledgers to carry out. The plan gains each one with the first release that has it.
+ * @param offloaded whether the object store holds its archives in place of the nodes, which only cache them
  */
 public record Day(
         DayPlan plan,
@@ -39,7 +40,10 @@ public record Day(
         boolean closed,
         @Nullable Publication closing,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> givenUpShards,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rise> orderedRises) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rise> orderedRises,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean offloaded) {
     public Day {
         counterShards = closing == null ? counterShards : closing.digests().size();
         givenUpShards = Objects.requireNonNullElse(givenUpShards, List.of());
@@ -69,7 +73,8 @@ public record Day(
                 closed,
                 closing,
                 givenUpShards,
-                List.of());
+                List.of(),
+                false);
     }
 
     /** One that lets no day expire. */
@@ -100,7 +105,8 @@ public record Day(
                 true,
                 last,
                 givenUpShards,
-                List.of());
+                List.of(),
+                false);
     }
 
     /** For a day that turns out to have begun later. What an older release has answered of it stays. */
@@ -126,7 +132,8 @@ public record Day(
                 closed,
                 closing,
                 givenUpShards,
-                orderedRises);
+                orderedRises,
+                offloaded);
     }
 
     /** Its estimates and changes read values from here on. Before its first minute, those are noise around zero. */
@@ -146,7 +153,24 @@ public record Day(
                 closed,
                 closing,
                 shards,
-                orderedRises);
+                orderedRises,
+                offloaded);
+    }
+
+    public Day withOffloaded(boolean inStoreOnly) {
+        return new Day(
+                plan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards,
+                firstMinute,
+                presumedFirstMinute,
+                closed,
+                closing,
+                givenUpShards,
+                orderedRises,
+                inStoreOnly);
     }
 
     /** The calibration that ledgers are to follow. */
@@ -175,7 +199,8 @@ public record Day(
                 closed,
                 closing,
                 givenUpShards,
-                ordered);
+                ordered,
+                offloaded);
     }
 
     boolean isComplete() {
@@ -195,7 +220,8 @@ public record Day(
                 closed,
                 closing,
                 givenUpShards,
-                orderedRises);
+                orderedRises,
+                offloaded);
     }
 
     public int number() {

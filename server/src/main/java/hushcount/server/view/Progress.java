@@ -1,6 +1,7 @@
 package hushcount.server.view;
 
 import hushcount.env.Clock;
+import hushcount.formats.Minutes;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -111,6 +112,17 @@ public record Progress(
     /** The newest minute whose release is known to exist or to have existed; 0 if none. */
     public int accountedMinute() {
         return Math.max(lostThroughMinute, publishedMinute());
+    }
+
+    /** The newest minute whose release is published or agreed, and so can never be another; 0 if none. */
+    public int settledMinute() {
+        return agreed == null ? publishedMinute() : agreed.minute();
+    }
+
+    /** Whether a release of that minute, of which there is a record elsewhere, is missing here although its day is not over. */
+    public boolean hasForgotten(int releasedMinute) {
+        return releasedMinute > Math.max(settledMinute(), lostThroughMinute)
+                && Minutes.day(releasedMinute) >= Minutes.day(nextMinute);
     }
 
     /** The cluster's time as one node sees it, without asking others. */

@@ -23,8 +23,13 @@ import java.util.function.Supplier;
  */
 public final class RelayedPeers implements Peers {
     /** Those that any node may ask of any other. Each can be asked twice without harm. */
-    private static final Set<Integer> RELAYED =
-            Set.of(PeerMethod.READ_COUNTS, PeerMethod.VERDICT_TOTALS, PeerMethod.ENTER_START, PeerMethod.LEDGER_TIME);
+    private static final Set<Integer> RELAYED = Set.of(
+            PeerMethod.READ_COUNTS,
+            PeerMethod.VERDICT_TOTALS,
+            PeerMethod.ENTER_START,
+            PeerMethod.LEDGER_TIME,
+            PeerMethod.UPLOAD_SHARD,
+            PeerMethod.FETCH_SHARD);
 
     private static final int VERSION = 1;
 

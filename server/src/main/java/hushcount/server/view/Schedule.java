@@ -1,7 +1,9 @@
 package hushcount.server.view;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
+import hushcount.server.settings.StoreSettings;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     stored format 1
  * @param lost none in stored formats 1 and 2
  * @param catalogue null until one is stored
+ * @param store that of the settings, for all nodes to know; null if there is none
  */
 public record Schedule(
         long version,
@@ -29,7 +32,8 @@ public record Schedule(
         List<Spending> expired,
         List<Integer> unrecordedDays,
         LostDays lost,
-        @Nullable StoredCatalogue catalogue) {
+        @Nullable StoredCatalogue catalogue,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -40,18 +44,19 @@ public record Schedule(
 
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null);
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null, null);
     }
 
     /** The next version, with other days. */
     public Schedule withDays(int first, List<Day> changed) {
-        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays, lost, catalogue);
+        return new Schedule(
+                version + 1, first, firstRetainedDay, changed, expired, unrecordedDays, lost, catalogue, store);
     }
 
     /** The next version, with another account of the past. */
     public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
         List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue);
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue, store);
     }
 
     /** The next version, with this in place of the day of its number. */
@@ -64,12 +69,18 @@ public record Schedule(
     }
 
     public Schedule with(StoredCatalogue stored) {
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, stored);
+        return new Schedule(
+                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, stored, store);
+    }
+
+    public Schedule withStore(@Nullable StoreSettings changed) {
+        return new Schedule(
+                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, catalogue, changed);
     }
 
     public Schedule with(LostDays changed) {
         return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, changed, catalogue);
+                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, changed, catalogue, store);
     }
 
     /** The same version, in which every day knows its counter shards and its first minute. */
@@ -78,7 +89,8 @@ public record Schedule(
             return this;
         }
         List<Day> complete = days.stream().map(day -> completed(day, topology)).toList();
-        return new Schedule(version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, lost, catalogue);
+        return new Schedule(
+                version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, lost, catalogue, store);
     }
 
     /** A restore moves {@code firstMinute} back, and an abandonment moves the origin on, so either may be the one to know. */
@@ -119,13 +131,21 @@ public record Schedule(
     }
 
     public Schedule retainingFrom(int day) {
-        return new Schedule(version + 1, firstMinute, day, days, expired, unrecordedDays, lost, catalogue);
+        return new Schedule(version + 1, firstMinute, day, days, expired, unrecordedDays, lost, catalogue, store);
     }
 
     public Schedule withoutDaysBefore(int end) {
         List<Day> kept = days.stream().filter(day -> day.number() >= end).toList();
         return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, kept, expiredBefore(end), unrecordedDays, lost, catalogue);
+                version + 1,
+                firstMinute,
+                firstRetainedDay,
+                kept,
+                expiredBefore(end),
+                unrecordedDays,
+                lost,
+                catalogue,
+                store);
     }
 
     /** What {@code expired} becomes when the days before one are deleted. */

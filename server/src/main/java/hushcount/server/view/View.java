@@ -78,13 +78,16 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 || schedule.lost().contains(day);
     }
 
-    /** What is in doubt once the halt ends with the abandonment of a day. That day was open, so it is in no backup. */
+    /** What is in doubt once the halt ends with the abandonment of a day. That day was open, so only an object store can have it. */
     public LostDays lostBefore(int abandonedDay) {
-        if (!progress.rolledBack() && !progress.copied()) {
+        boolean hasStore = schedule.store() != null;
+        boolean replacesLostCluster = progress.holds(Progress.Hold.UNBEGUN) || progress.holds(Progress.Hold.RESTORED);
+        if (!progress.rolledBack() && !progress.copied() && !(hasStore && replacesLostCluster)) {
             return schedule.lost();
         }
         return schedule.lost()
-                .and(LostDays.between(wasEmptied() ? 0 : Minutes.day(progress.nextMinute()), abandonedDay));
+                .and(LostDays.between(
+                        wasEmptied() ? 0 : Minutes.day(progress.nextMinute()), abandonedDay + (hasStore ? 1 : 0)));
     }
 
     /** Emptied disks have lost the open day's plan too, and do not know when they began. */

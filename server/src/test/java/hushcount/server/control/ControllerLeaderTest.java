@@ -341,7 +341,8 @@ class ControllerLeaderTest implements Peers {
                         null,
                         null,
                         null,
-                        _ -> Optional.empty()),
+                        _ -> Optional.empty(),
+                        null),
                 roster);
     }
 

@@ -105,7 +105,8 @@ class ControllerServiceTest {
                 null,
                 null,
                 null,
-                _ -> Optional.empty());
+                _ -> Optional.empty(),
+                null);
     }
 
     private RosterKeeper rosters(Peers peers) throws IOException {

@@ -22,6 +22,7 @@ final class StagedBackups implements DayBackups {
                 Map.of(day, "staged"),
                 Map.of(),
                 "2026-03-05T0000.controller",
+                null,
                 null);
     }
 

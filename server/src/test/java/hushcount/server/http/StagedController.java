@@ -115,7 +115,8 @@ final class StagedController extends StagedViews implements ControllerClient {
                         new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay),
                         unrecordedDays,
                         LostDays.NONE,
-                        catalogue),
+                        catalogue,
+                        null),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,
@@ -147,7 +148,8 @@ final class StagedController extends StagedViews implements ControllerClient {
                         0,
                         0,
                         null,
-                        List.of()));
+                        List.of(),
+                        null));
     }
 
     @Override

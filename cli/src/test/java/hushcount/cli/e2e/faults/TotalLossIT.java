@@ -263,13 +263,13 @@ class TotalLossIT {
         changeGenesis(node.directory().config(), "testClockMillis", RESTART.toEpochMilli());
     }
 
-    private static void makeUnused(LocalNode node) throws IOException {
+    static void makeUnused(LocalNode node) throws IOException {
         node.wipe();
         Files.deleteIfExists(node.directory().witness());
         Files.deleteIfExists(node.directory().roster());
     }
 
-    private static void changeGenesis(Path file, String field, long value) throws IOException {
+    static void changeGenesis(Path file, String field, long value) throws IOException {
         JsonNode config = Json.MAPPER.readTree(file);
         ((ObjectNode) config.required("genesis")).put(field, value);
         PrivateFiles.writeJson(file, config);

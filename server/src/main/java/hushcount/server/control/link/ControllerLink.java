@@ -153,6 +153,10 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.STORE_CATALOGUE, catalogue);
     }
 
+    public CompletableFuture<JsonNode> offload(Protocol.Offload days) {
+        return order(PeerMethod.OFFLOAD_DAYS, days);
+    }
+
     public CompletableFuture<ControllerBackup> backUp() {
         return order(PeerMethod.BACK_UP_CONTROLLER, List.of())
                 .thenApply(answer -> Json.MAPPER.treeToValue(answer, ControllerBackup.class));

@@ -80,6 +80,7 @@ public record Administration(
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.DeclareMoved() -> declareMoved();
+            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state).skipCheck();
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
@@ -453,6 +454,7 @@ public record Administration(
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));
         }
+        new StoreOrders(state).requireNoDayIsLeftBehind(settings);
         Policy old = state.policy();
         Instant changed =
                 Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));

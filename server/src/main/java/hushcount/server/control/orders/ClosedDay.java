@@ -23,7 +23,9 @@ import java.util.stream.Stream;
  */
 public record ClosedDay(Day day, int firstMinute) {
     public ClosedDay {
-        day = day.orWith(day.counterShards(), firstMinute).withGivenUp(List.of());
+        day = day.orWith(day.counterShards(), firstMinute)
+                .withGivenUp(List.of())
+                .withOffloaded(false);
     }
 
     public ClosedDay(Day day) {

@@ -100,7 +100,7 @@ public record ControllerBackup(
             next = next.with(state.topology().withTokens(merged));
         }
         Schedule old = state.schedule();
-        next = new LostSpending(this, state.view(), nowMillis)
+        next = new LostSpending(this, next.view(), nowMillis)
                 .merged()
                 .map(next::with)
                 .orElse(next);

@@ -4,6 +4,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +26,9 @@ public final class Protocol {
     /** See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask. */
     public record NewCatalogue(
             String operator, String file, @Nullable Instant restoredFrom) {}
+
+    /** Only a node that has found these days whole in the object store may ask. */
+    public record Offload(long scheduleVersion, Set<Integer> days) {}
 
     /**
      * The leader's answer to an order.

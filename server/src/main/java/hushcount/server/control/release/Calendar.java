@@ -51,7 +51,8 @@ public final class Calendar {
                 ledgers,
                 Placements.spread(roster, holders, genesis.counterShards()),
                 genesis.tokens());
-        Schedule schedule = new Schedule(1, minute, 0, List.of());
+        Schedule schedule = new Schedule(0, minute, 0, List.of())
+                .withStore(genesis.settings().store());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
         Policy policy = Policy.first(genesis.settings(), ledgers.size() + 1);
         return new ControllerState(new View(1, topology, schedule, progress), policy, List.of());
@@ -212,7 +213,8 @@ public final class Calendar {
                 days.expired(),
                 days.unrecordedDays(),
                 days.lost(),
-                days.catalogue());
+                days.catalogue(),
+                days.store());
         return Optional.of(new ControllerState(
                 new View(version, topology, schedule, progress), state.policy(), state.audit(), state.savepoints()));
     }

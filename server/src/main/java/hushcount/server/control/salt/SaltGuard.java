@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,13 @@ public final class SaltGuard {
 
     private final Environment env;
     private final Peers peers;
+    private final Predicate<ControllerState> mayDraw;
     private @Nullable CompletableFuture<Outcome> rollCall;
     private long rollCallAtNanos;
 
-    public SaltGuard(Environment env, Peers peers) {
+    /** @param mayDraw asked before each new seed. While it refuses, no release is admitted. */
+    public SaltGuard(Environment env, Peers peers, Predicate<ControllerState> mayDraw) {
+        this.mayDraw = mayDraw;
         this.env = env;
         this.peers = peers;
         rollCallAtNanos = env.nanoTime();
@@ -43,13 +47,13 @@ public final class SaltGuard {
 
     /**
      * The state to log in place of one that agrees on a release. That is either the same, or one with a new seed and no agreement,
-     * under which the counters close those minutes again.
+     * under which the counters close those minutes again. Empty while that seed may not be drawn.
      */
-    public ControllerState admit(ControllerState state, ControllerState agreeing)
+    public Optional<ControllerState> admit(ControllerState state, ControllerState agreeing)
             throws ExecutionException, InterruptedException, TimeoutException {
         Publication release = Objects.requireNonNull(agreeing.progress().agreed());
         Outcome outcome = claim(state, release.minute(), release.digests());
-        return outcome.granted() ? agreeing : withNewSeed(state, outcome.running());
+        return outcome.granted() ? Optional.of(agreeing) : withNewSeed(state, outcome.running());
     }
 
     /**
@@ -68,7 +72,7 @@ public final class SaltGuard {
             return Optional.empty();
         }
         if (!claim(state, Integer.MAX_VALUE, running).granted()) {
-            return Optional.of(withNewSeed(state, running));
+            return withNewSeed(state, running);
         }
         var next = new Custody(salting.custody().id() + 1, state.progress().firstUnagreedMinute(), running);
         return Optional.of(state.with(state.progress().with(new Salting(salting.draws(), next))));
@@ -100,7 +104,10 @@ public final class SaltGuard {
         return env.await(KeeperRound.ask(peers, nodesOf(state), keepers, request), KeeperRound.TIMEOUT.multipliedBy(2));
     }
 
-    private ControllerState withNewSeed(ControllerState state, List<Long> keepers) {
+    private Optional<ControllerState> withNewSeed(ControllerState state, List<Long> keepers) {
+        if (!mayDraw.test(state)) {
+            return Optional.empty();
+        }
         Progress progress = state.progress();
         int minute = progress.firstUnagreedMinute();
         LOG.info("The noise gets a new salt from {} on", Minutes.format(minute));
@@ -109,7 +116,7 @@ public final class SaltGuard {
                         Salting.Draw.from(minute, env.secureRandom()),
                         new Custody(env.secureRandom().nextLong(), minute, keepers),
                         Minutes.firstOf(Minutes.day(progress.durableMinute())));
-        return state.with(progress.with(salting));
+        return Optional.of(state.with(progress.with(salting)));
     }
 
     private static List<String> nodesOf(ControllerState state) {

@@ -1,6 +1,7 @@
 package hushcount.server.control.state;
 
 import hushcount.formats.Minutes;
+import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
@@ -68,9 +69,14 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
                 new View(version() + 1, topology(), schedule(), progress), policy, audit, savepoints);
     }
 
+    /** The view follows the settings' object store, which every node must know. */
     public ControllerState with(Policy changed) {
+        StoreSettings store = changed.settings().store();
+        Schedule schedule = Objects.equals(store, schedule().store())
+                ? schedule()
+                : schedule().withStore(store);
         return new ControllerState(
-                new View(version() + 1, topology(), schedule(), progress()), changed, audit, savepoints);
+                new View(version() + 1, topology(), schedule, progress()), changed, audit, savepoints);
     }
 
     /** The audit log with these entries in it, by their time. The version stays. */

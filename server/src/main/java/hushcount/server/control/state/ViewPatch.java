@@ -181,7 +181,8 @@ public record ViewPatch(
                 now.expired(),
                 now.unrecordedDays(),
                 now.lost(),
-                now.catalogue());
+                now.catalogue(),
+                now.store());
     }
 
     private Schedule merge(Schedule old, Schedule changes) {
@@ -202,6 +203,7 @@ public record ViewPatch(
                 changes.expired(),
                 changes.unrecordedDays(),
                 changes.lost(),
-                changes.catalogue());
+                changes.catalogue(),
+                changes.store());
     }
 }

@@ -22,6 +22,10 @@ public final class Archivist {
         this.store = copy.store();
     }
 
+    public int number() {
+        return store.shard();
+    }
+
     public void mergeRuns(View view) {
         store.mergeRuns(view);
     }

@@ -3,8 +3,6 @@ package hushcount.server.counter.copy;
 import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DamageException;
-import hushcount.server.counter.file.DayContents;
-import hushcount.server.counter.file.DayLog;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Day;
 import hushcount.server.view.View;
@@ -94,14 +92,6 @@ public final class Handover {
     private Path archiveOf(Path log) throws IOException {
         Directories.deleteTree(scratch);
         Path archive = Directories.create(scratch).resolve("archive");
-        try (DayLog copy = new DayLog(Files.copy(log, scratch.resolve("log")))) {
-            copy.recover();
-            DayContents contents = copy.contents();
-            if (contents == null) {
-                throw new DamageException("it holds no checkpoint");
-            }
-            Archive.write(contents, archive);
-        }
-        return archive;
+        return Archive.writeFromLog(Files.copy(log, scratch.resolve("log")), archive);
     }
 }

@@ -253,6 +253,23 @@ public final class ShardStore implements AutoCloseable {
                 .toList();
     }
 
+    /** Whether a closed day can be read here up to that release. */
+    boolean holds(Publication closing) {
+        int day = Minutes.day(closing.minute());
+        LiveDay inMemory = live.get(day);
+        if (inMemory != null) {
+            return inMemory.compare(closing.minute(), closing.digests().get(shard)) == Match.SAME;
+        }
+        try {
+            return archived.contains(day)
+                    && !damaged.contains(day)
+                    && (endOf(closing).equals(archivedEnds.get(day))
+                            || Match.of(archive(day).commit(), closing) == Match.SAME);
+        } catch (IOException | DamageException | InternalError unreadable) {
+            return false;
+        }
+    }
+
     /** The missing days that were not given up. */
     public List<Integer> lackedDays(View view) {
         Set<Integer> givenUp = givenUpDays(view);
@@ -298,7 +315,7 @@ public final class ShardStore implements AutoCloseable {
 
     private Stream<Publication> closings(View view) {
         return view.schedule().days().reversed().stream()
-                .filter(day -> !closed && shard < day.counterShards())
+                .filter(day -> !closed && shard < day.counterShards() && !day.offloaded())
                 .filter(day -> day.number() >= view.schedule().firstRetainedDay())
                 .flatMap(day -> Stream.ofNullable(day.closing()));
     }
@@ -434,13 +451,17 @@ public final class ShardStore implements AutoCloseable {
         days.addAll(archived);
         days.addAll(live.keySet());
         for (int day : days.headSet(firstRetainedDay)) {
-            archived.remove(day);
-            archivedEnds.remove(day);
-            checked.remove(day);
-            drop(day);
-            openArchives.forget(directory.archive(day));
-            directory.deleteDay(day);
+            delete(day);
         }
+    }
+
+    synchronized void delete(int day) throws IOException {
+        archived.remove(day);
+        archivedEnds.remove(day);
+        checked.remove(day);
+        drop(day);
+        openArchives.forget(directory.archive(day));
+        directory.deleteDay(day);
     }
 
     /** Frees a day's memory, and leaves its files. */

@@ -37,6 +37,19 @@ public final class Archive implements AutoCloseable {
         }
     }
 
+    /** The same for a log that nothing else has open. Returns the archive's path. */
+    public static Path writeFromLog(Path log, Path path) throws IOException {
+        try (DayLog opened = new DayLog(log)) {
+            opened.recover();
+            DayContents contents = opened.contents();
+            if (contents == null) {
+                throw new DamageException("it holds no checkpoint");
+            }
+            write(contents, path);
+        }
+        return path;
+    }
+
     /** Maps the file, and reads only its headers and stamps. */
     @SuppressWarnings("MustBeClosedChecker") // The archive owns the arena.
     public static Archive open(Path path) throws IOException {

@@ -6,6 +6,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.DayOrigins;
+import hushcount.server.counter.copy.RemoteDays;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
@@ -18,11 +19,13 @@ import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -36,6 +39,8 @@ public final class ReadServer implements AutoCloseable {
     private static final int ROOM = 4096;
 
     private static final int ROOM_OF_BULK_REQUEST = 64;
+    /** Well within the time that the asker allows. */
+    private static final Duration FOR_RECALL = Duration.ofSeconds(2);
 
     private final Environment env;
     private final ClusterView views;
@@ -43,6 +48,7 @@ public final class ReadServer implements AutoCloseable {
     private final LocalFiles files;
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
+    private final RemoteDays remoteDays;
     private final ShardReleases releases;
     private final ExecutorService smallThreads;
     private final Semaphore smallRoom = new Semaphore(ROOM);
@@ -55,7 +61,9 @@ public final class ReadServer implements AutoCloseable {
             ClusterView views,
             KeyHasher hasher,
             LocalFiles files,
-            IntFunction<Optional<ShardStore>> stores) {
+            IntFunction<Optional<ShardStore>> stores,
+            RemoteDays remoteDays) {
+        this.remoteDays = remoteDays;
         this.env = env;
         releases = new ShardReleases(env.maxHeapBytes() / 8, hasher);
         int threads = Math.clamp(env.processors() / 2, 1, 8);
@@ -79,7 +87,8 @@ public final class ReadServer implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> handle(ReadRequest request) {
-        return (request.quick() ? answerSmall(request) : answerLarge(request))
+        return recall(request)
+                .thenCompose(_ -> request.quick() ? answerSmall(request) : answerLarge(request))
                 .thenApply(ReadRequest::encodeAnswers)
                 .exceptionallyCompose(failure -> switch (failure.getCause()) {
                     case SlowDayException slow ->
@@ -87,6 +96,19 @@ public final class ReadServer implements AutoCloseable {
                     case OverloadException _ -> CompletableFuture.completedFuture(ReadRequest.encodeOverload());
                     case null, default -> CompletableFuture.failedFuture(failure);
                 });
+    }
+
+    /** Waits for an offloaded day without taking a thread. If that takes long, the asker is told to ask again. */
+    private CompletableFuture<?> recall(ReadRequest request) {
+        CompletableFuture<?> arrival = remoteDays.recall(
+                Minutes.day(request.proofMinute()), request.parts().stream().mapToInt(Part::shard));
+        return arrival.isDone()
+                ? arrival
+                : env.within(FOR_RECALL, arrival)
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                failure instanceof TimeoutException
+                                        ? new SlowDayException(request.slowdown())
+                                        : failure));
     }
 
     /** It is not worth a second thread. */

@@ -170,14 +170,16 @@ class SaltGuardTest implements Peers {
     }
 
     private void review() throws Exception {
-        state = new SaltGuard(env, this).review(state).orElse(state);
+        state = new SaltGuard(env, this, _ -> true).review(state).orElse(state);
     }
 
     /** Returns whether the next minute was published with this digest. */
     private boolean release(long digest) throws Exception {
         Progress before = state.progress();
         var release = new Publication(before.nextMinute(), List.of(digest));
-        state = new SaltGuard(env, this).admit(state, state.with(before.withAgreed(release)));
+        state = new SaltGuard(env, this, _ -> true)
+                .admit(state, state.with(before.withAgreed(release)))
+                .orElseThrow();
         if (state.progress().agreed() == null) {
             return false;
         }

@@ -1,0 +1,54 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.LocalPaths;
+import hushcount.server.admin.DayBackups;
+import hushcount.server.settings.StoreAddress;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/**
+ * Where backups are kept. Backing up and restoring work on a local folder. For a place elsewhere that is a working copy, into which
+ * one day at a time is checked out.
+ */
+interface BackupPlace extends Closeable {
+    String HELP =
+            "The folder of backups, or one in an object store: 's3://BUCKET/FOLDER?region=REGION' or '...?endpoint=URL'. A store's keys come from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY.";
+
+    /** Touches neither the disk nor the network. */
+    final class Converter implements ITypeConverter<BackupPlace> {
+        @Override
+        public BackupPlace convert(String text) {
+            try {
+                return StoreAddress.isMeantBy(text)
+                        ? new BackupBucket(StoreAddress.parse(text))
+                        : new BackupFolder(LocalPaths.parse(text));
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
+    /** The folder to work on, with all files but the days'. */
+    BackupFolder open() throws IOException;
+
+    /** Those that {@code admin backup} has saved. */
+    List<LocalDate> days() throws IOException;
+
+    /** Whether the day is known to be here with those releases, without checking it out. */
+    default boolean seemsToHold(LocalDate day, DayBackups.Contents contents) throws IOException {
+        return false;
+    }
+
+    /** The folder of the day that was checked out before may be gone afterwards. */
+    DayFolder checkOut(LocalDate day) throws IOException;
+
+    /** Saves what has changed in the folder. */
+    default void checkIn() throws IOException {}
+
+    @Override
+    default void close() throws IOException {}
+}

@@ -1,0 +1,247 @@
+package hushcount.cli.e2e.faults;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.e2e.Cli;
+import hushcount.cli.e2e.Drill;
+import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
+import hushcount.fixtures.LoopDisk;
+import hushcount.formats.Minutes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster that backs itself up into a real object store, and what that is good for. */
+@Lengthy
+class ObjectStoreIT {
+    private static final Instant START = Instant.parse("2026-03-05T23:58:00Z");
+    private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    private ObjectStore store;
+
+    @BeforeEach
+    void startStore() throws IOException {
+        store = new ObjectStore(work);
+    }
+
+    @AfterEach
+    void stopStore() {
+        Optional.ofNullable(store).ifPresent(ObjectStore::close);
+    }
+
+    @Test
+    void theMorningOutlivesEveryMachine() throws IOException {
+        try (Drill drill = start(3, "")) {
+            for (int minute = 0; minute < 4; minute++) {
+                drill.playMinute();
+                awaitBackup(drill);
+            }
+            drill.node("n1").kill();
+            drill.playMinute();
+            awaitBackup(drill);
+            Instant lost = drill.now();
+            store.pause();
+            drill.playMinute();
+
+            loseEveryMachine(drill);
+            store.resume();
+            assertThat(operator(drill, "restore", store.url).ok())
+                    .contains("2026-03-05 is restored", "2026-03-06 is left out");
+            drill.assertUnchanged(START, MIDNIGHT.minus(ofMinutes(1)));
+            drill.run("admin", "abandon-day").ok();
+            assertThat(drill.readStatus(MIDNIGHT))
+                    .as("a minute that may yet be restored")
+                    .isEqualTo(503);
+            assertThat(operator(drill, "restore", store.url).ok()).contains("up to " + lost.minus(ofMinutes(1)));
+            drill.assertUnchanged(START, lost.minus(ofMinutes(1)));
+            drill.run("admin", "give-up-days").ok();
+            drill.await("the answer that it is lost", () -> drill.readStatus(lost) == 404);
+            drill.assertTakesNoEvents();
+
+            drill.setClock(MIDNIGHT.plus(ofDays(1)));
+            drill.playMinute();
+            awaitBackup(drill);
+            drill.await(
+                    "archives in place of the old logs",
+                    () -> store.names("counts/").stream()
+                            .noneMatch(name -> name.contains("/logs/") && !name.contains("2026-03-07")));
+            drill.assertUnchanged(START, lost.minus(ofMinutes(1)));
+        }
+    }
+
+    @Test
+    void oldDaysLeaveTheNodesAndReadTheSame() throws IOException {
+        try (Drill drill = start(3, "store.local_days = 1\n")) {
+            drill.playMinute();
+            drill.publishUntil(MIDNIGHT.plus(ofDays(1)));
+            drill.playUntil("the first day has left", _ -> archivesOfFirstDay(drill) == 0);
+            apply(drill, "").failsWith("Only the object store has");
+
+            drill.assertUnchanged();
+            assertThat(archivesOfFirstDay(drill)).isPositive();
+            drill.restartAll(_ -> {});
+            drill.await("an empty cache", () -> archivesOfFirstDay(drill) == 0);
+            drill.awaitSettled();
+            drill.node("n3").kill();
+            drill.assertUnchanged();
+            drill.node("n3").start();
+
+            apply(drill, store.settings()).ok();
+            drill.await("the day is back", () -> archivesOfFirstDay(drill) == 3 * 48);
+
+            apply(drill, store.settings() + "retention.days = 2\n").ok();
+            drill.publishUntil(MIDNIGHT.plus(ofDays(2)));
+            drill.playUntil(
+                    "the expired day is deleted",
+                    _ -> store.names("counts/2026-03-05").isEmpty()
+                            && store.names("days/2026-03-05").isEmpty());
+            assertThat(store.names("days/2026-03-06")).hasSize(2);
+        }
+    }
+
+    @Test
+    void aSilentStoreHoldsReleasesBackOnlyAfterAPowerCut() throws IOException {
+        try (Drill drill = start(3, "")) {
+            drill.playMinute();
+            store.pause();
+            drill.playMinute();
+            drill.restart(List.of(drill.node("n2")), _ -> {});
+            drill.playMinute();
+            drill.awaitSettled();
+
+            drill.restartAll(_ -> {}); drill.awaitSettled(); drill.setClock(drill.now().plus(ofMinutes(1)));
+            assertThat(drill.awaitWithheld("only the object store").halted()).isFalse();
+            drill.send(100);
+            drill.run("admin", "skip-store-check").ok();
+            drill.playMinute();
+            drill.run("admin", "skip-store-check").failsWith("No release waits");
+            assertThat(drill.run("admin", "audit").ok()).contains("skip-store-check");
+            drill.awaitStatus(
+                    "the store's problem",
+                    status -> status.problems().toString().contains("object store is not up to date"));
+
+            drill.restartAll(_ -> {});
+            store.resume(); drill.awaitSettled(); drill.playMinute();
+            awaitBackup(drill);
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void aDiskImageThatIsPutBackHaltsTheCluster() throws IOException {
+        Path image = work.resolve("image");
+        try (LoopDisk disk = new LoopDisk(work, "xfs");
+                Drill drill = start(1, "")) {
+            drill.restartAll(node -> LoopDisk.run(
+                    "mv \"$1\" \"$2/n1\" && ln -s \"$2/n1\" \"$1\"",
+                    node.directory().root(),
+                    disk.root()));
+            drill.awaitWithheld("are copies");
+            drill.run("admin", "declare-moved").ok();
+            drill.playMinute();
+drill.publishUntil(MIDNIGHT);
+            drill.playMinute();
+            drill.restartAll(_ -> disk.saveImage(image));
+            drill.awaitSettled();
+            drill.run("admin", "token", "create", "late", "--role", "analyst").ok();
+            drill.playMinute();
+            drill.playMinute();
+            awaitBackup(drill);
+            drill.await(
+                    "the store's mark",
+                    () -> store.names("witness/")
+                            .toString()
+                            .contains((Minutes.of(drill.now().toEpochMilli()) - 1) + "."));
+
+            drill.restartAll(_ -> disk.putImageBack(image));
+            drill.awaitWithheld("rolled back");
+            drill.assertTakesNoEvents();
+            drill.run("admin", "abandon-day").ok();
+            operator(drill, "restore", store.url).ok();
+            drill.assertUnchanged();
+            assertThat(drill.run("admin", "token", "list").ok()).contains("late");
+        }
+    }
+
+    @Test
+    void theCommandsBackUpIntoAStoreAndRestoreFromIt() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {
+            drill.playMinute();
+            drill.playMinute();
+            ObjectStore.withCredentials(Cli.in(work))
+                    .with("AWS_SECRET_ACCESS_KEY", "wrong")
+                    .run("admin", "backup", store.url, "--dir", drill.cluster.directory())
+                    .failsWith("HTTP 403");
+            operator(drill, "backup", "s3://backups/prod").isMisuse("region");
+            assertThat(operator(drill, "backup", store.url).ok()).contains("2026-03-05 is backed up");
+            assertThat(operator(drill, "backup", store.url).ok()).contains("s3://backups/prod/ is up to date");
+            store.bucket.delete("2026-03-05/2026-03-05.7");
+            assertThat(operator(drill, "backup", store.url).err()).contains("2026-03-05.7 was damaged or missing");
+            store.bucket.put("2026-03-05/2026-03-05.9", new byte[100]);
+
+            loseEveryMachine(drill);
+            Cli.Run restore = operator(drill, "restore", store.url);
+            restore.ok();
+            assertThat(restore.err()).contains("2026-03-05.9 is damaged or missing, and was rebuilt");
+            drill.assertUnchanged();
+        }
+    }
+
+    private Drill start(int nodes, String moreSettings) throws IOException {
+        Drill drill = new Drill(work, nodes, Drill.NOISY + store.settings() + moreSettings, START);
+        for (LocalNode node : drill.running()) {
+            ObjectStore.giveCredentials(node);
+        }
+        return drill;
+    }
+
+    private static void loseEveryMachine(Drill drill) throws IOException {
+        drill.restart(drill.cluster.nodes(), node -> {
+            TotalLossIT.makeUnused(node);
+            TotalLossIT.changeGenesis(
+                    node.directory().config(), "testClockMillis", drill.now().toEpochMilli());
+        });
+        drill.awaitWithheld("an earlier cluster");
+    }
+
+    private static void awaitBackup(Drill drill) {
+        Instant newest = drill.now().minus(ofMinutes(1));
+        drill.awaitStatus("the backup of " + newest, status -> newest.equals(status.backedUpMinute()));
+    }
+
+    private static long archivesOfFirstDay(Drill drill) {
+        return drill.running().stream()
+                .flatMap(node -> IntStream.range(0, 48)
+                        .mapToObj(shard -> node.directory().data().resolve("counter/" + shard + "/2026-03-05.archive")))
+                .filter(Files::exists)
+                .count();
+    }
+
+    private Cli.Run apply(Drill drill, String moreSettings) throws IOException {
+        return drill.run(
+                "admin",
+                "config",
+                "apply",
+                Files.writeString(work.resolve("settings.toml"), Drill.NOISY + moreSettings));
+    }
+
+    private Cli.Run operator(Drill drill, String command, String place) {
+        return ObjectStore.withCredentials(Cli.in(work))
+                .run("admin", command, place, "--dir", drill.cluster.directory());
+    }
+}

@@ -1,0 +1,50 @@
+package hushcount.server.backup.continuous;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * A counter shard's log or archive in the store, cut into pieces. No piece is ever written with two contents: as a log grows, its
+ * last, short piece gets a new name. So a write that the network has delayed cannot undo a later one.
+ *
+ * @param id random, since the copies of a shard differ in their bytes
+ * @param node the one that can add to it
+ */
+record StoredFile(int shard, String id, boolean archive, long bytes, String node) {
+    /** A log's last piece is sent again with each release, and a restore asks for each piece, so this is a compromise. */
+    static final int PIECE_BYTES = 2 << 20;
+
+    static final String LOGS = "logs/";
+    static final String ARCHIVES = "archives/";
+
+    record Piece(String name, long offset, int bytes) {}
+
+    StoredFile grownTo(long length) {
+        return new StoredFile(shard, id, archive, length, node);
+    }
+
+    List<Piece> pieces() {
+        return piecesFrom(0);
+    }
+
+    /** From the one that holds that offset. */
+    List<Piece> piecesFrom(long offset) {
+        return LongStream.range(offset / PIECE_BYTES, Math.ceilDiv(bytes, PIECE_BYTES))
+                .mapToObj(this::piece)
+                .toList();
+    }
+
+    /** The piece that a longer version of the file does not use. */
+    Optional<Piece> shortPiece() {
+        return piecesFrom(bytes).stream().findFirst();
+    }
+
+    private Piece piece(long number) {
+        int length = (int) Math.min(PIECE_BYTES, bytes - number * PIECE_BYTES);
+        return new Piece(
+                (archive ? ARCHIVES : LOGS) + shard + "." + id + "." + number + "." + length,
+                number * PIECE_BYTES,
+                length);
+    }
+}

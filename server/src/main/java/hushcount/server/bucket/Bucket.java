@@ -1,0 +1,37 @@
+package hushcount.server.bucket;
+
+import hushcount.server.settings.StoreAddress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.NavigableMap;
+
+/** A folder in an object store. Names are relative to it. The methods block, are thread-safe, and fail if the store falls silent. */
+public interface Bucket {
+    interface Opener {
+        /** Makes no request. */
+        Bucket open(StoreAddress address);
+    }
+
+    /** The object appears whole or not at all, and the store has checked its bytes. */
+    void put(String name, byte[] content) throws IOException;
+
+    void put(String name, Path content) throws IOException;
+
+    /** For the caller to close. */
+    InputStream get(String name) throws IOException;
+
+    /** The sizes of the objects whose names start so. */
+    NavigableMap<String, Long> list(String prefix) throws IOException;
+
+    /** Does nothing if there is no such object. */
+    void delete(String name) throws IOException;
+
+    boolean has(String name) throws IOException;
+
+    default void deleteAll(String prefix) throws IOException {
+        for (String name : list(prefix).keySet()) {
+            delete(name);
+        }
+    }
+}
