@@ -124,7 +124,9 @@ class ObjectStoreIT {
             drill.playMinute();
             drill.awaitSettled();
 
-            drill.restartAll(_ -> {}); drill.awaitSettled(); drill.setClock(drill.now().plus(ofMinutes(1)));
+            drill.restartAll(_ -> {});
+            drill.awaitSettled();
+            drill.setClock(drill.now().plus(ofMinutes(1)));
             assertThat(drill.awaitWithheld("only the object store").halted()).isFalse();
             drill.send(100);
             drill.run("admin", "skip-store-check").ok();
@@ -136,7 +138,9 @@ class ObjectStoreIT {
                     status -> status.problems().toString().contains("object store is not up to date"));
 
             drill.restartAll(_ -> {});
-            store.resume(); drill.awaitSettled(); drill.playMinute();
+            store.resume();
+            drill.awaitSettled();
+            drill.playMinute();
             awaitBackup(drill);
             drill.assertUnchanged();
         }
@@ -154,7 +158,7 @@ class ObjectStoreIT {
             drill.awaitWithheld("are copies");
             drill.run("admin", "declare-moved").ok();
             drill.playMinute();
-drill.publishUntil(MIDNIGHT);
+            drill.publishUntil(MIDNIGHT);
             drill.playMinute();
             drill.restartAll(_ -> disk.saveImage(image));
             drill.awaitSettled();
