@@ -373,7 +373,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:
@@ -385,7 +385,8 @@ paths:
                 node: {description: "add-node: its id, host, port and zone. drain, give-up and retire-certificates: its id.", type: [object, string]}
                 nodes: {description: "begin-maintenance and end-maintenance: their ids. To end-maintenance, none means all.", type: array, items: {type: string}}
                 length: {description: "begin-maintenance: how long the mark lasts, such as PT1H", type: string}
-                before: {description: "retire-certificates: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
+                before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
+                even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
                 proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}

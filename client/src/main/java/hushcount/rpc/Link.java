@@ -9,14 +9,15 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -172,13 +173,13 @@ final class Link {
         return name.matches() ? name.group(1) : "";
     }
 
-    /** When the peer's certificate became valid. */
-    Instant certifiedFrom() throws IOException {
+    /** The peer's own certificate, and then its issuers'. None without TLS. */
+    List<X509Certificate> certificates() throws IOException {
         return tls == null
-                ? Instant.MAX
-                : ((X509Certificate) tls.getSession().getPeerCertificates()[0])
-                        .getNotBefore()
-                        .toInstant();
+                ? List.of()
+                : Stream.of(tls.getSession().getPeerCertificates())
+                        .map(X509Certificate.class::cast)
+                        .toList();
     }
 
     /** A resumed TLS session stands for the certificate that it began with, so one that was refused must not be resumed. */

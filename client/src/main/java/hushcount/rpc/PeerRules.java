@@ -1,6 +1,7 @@
 package hushcount.rpc;
 
-import java.time.Instant;
+import java.security.cert.X509Certificate;
+import java.util.List;
 
 /** Whom a server for peers serves, among those whose certificates it trusts. The answers may change while it runs. */
 public interface PeerRules {
@@ -12,8 +13,8 @@ public interface PeerRules {
         return WireProtocol.PEER;
     }
 
-    /** Asked for each connection and each request, with the name on the caller's certificate and the start of its validity. */
-    default boolean admits(String name, Instant validFrom) {
+    /** Asked for each connection and each request, with the name on the caller's certificate and the chain that it presented. */
+    default boolean admits(String name, List<X509Certificate> chain) {
         return true;
     }
 }

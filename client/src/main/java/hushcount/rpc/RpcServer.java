@@ -7,9 +7,10 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -149,7 +150,7 @@ public final class RpcServer implements AutoCloseable {
         try {
             Frame hello = link.awaitGreeting();
             String token = peers != null ? link.certifiedName() : hello.text();
-            Predicate<String> accepts = peers != null ? holderOf(link.certifiedFrom(), peers) : acceptsToken;
+            Predicate<String> accepts = peers != null ? holderOf(link.certificates(), peers) : acceptsToken;
             if (hello.type != Frame.HELLO || !accepts.test(token)) {
                 link.send(RpcResponder.BAD_TOKEN);
                 link.close("the token was refused");
@@ -178,8 +179,8 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    private static Predicate<String> holderOf(Instant validFrom, PeerRules rules) {
-        return name -> rules.admits(name, validFrom);
+    private static Predicate<String> holderOf(List<X509Certificate> chain, PeerRules rules) {
+        return name -> rules.admits(name, chain);
     }
 
     /** Closes every connection. The port is free when it returns. */

@@ -44,6 +44,7 @@ public final class AdminCommand {
 
     private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
 
+    private static final String NODES = "The nodes, by ids such as n2 or by their hosts, apart by commas or spaces.";
     private static final String DAYS = "Only these UTC days, apart by commas.";
     private static final String NEW_ID = "The new node's name (default: n and the next number).";
 
@@ -69,10 +70,48 @@ public final class AdminCommand {
 
     @Command(
             name = "drain",
-            header = "Move everything off a node, then remove it.",
-            description = "The node may be dead. If it runs, stop it once 'status' no longer lists it.")
-    void drain(@Parameters(paramLabel = "NODE", description = "The node, such as n2.") String node) throws IOException {
-        new Membership(connection).drain(node);
+            header = "Move everything off some nodes, then remove them.",
+            description = "A node may be dead. If it runs, stop it once 'status' no longer lists it.")
+    void drain(
+            @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", hideParamSyntax = true, description = NODES)
+                    List<String> nodes,
+            @Option(
+                            names = "--all-but",
+                            description =
+                                    "Drain the nodes that are not named. A name may be of a node that has yet to join.")
+                    boolean allBut,
+            @Option(
+                            names = "--wait",
+                            paramLabel = "TIME",
+                            description = "Return only once they have left, and fail after TIME.")
+                    @Nullable
+                    Duration patience)
+            throws IOException {
+        Membership membership = new Membership(connection);
+        List<String> leaving = membership.drain(nodes, allBut);
+        if (patience != null) {
+            membership.awaitGone(leaving, patience);
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            header = "Remove nodes that you no longer trust, and change the join secret that they know.",
+            description = "It drains them, and then does as 'new-join-secret'." + NEEDS_DIR)
+    void revoke(
+            @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", hideParamSyntax = true, description = NODES)
+                    List<String> nodes,
+            @Mixin SecretChange change)
+            throws IOException {
+        new Membership(connection).revoke(nodes, change);
+    }
+
+    @Command(
+            name = "new-join-secret",
+            header = "Write a secret for 'node --join', and retire the older ones.",
+            description = "It waits until you have given the new one to the running nodes." + NEEDS_DIR)
+    void newJoinSecret(@Mixin SecretChange change) throws IOException {
+        new Membership(connection).changeSecret(change);
     }
 
     @Command(

@@ -2,6 +2,7 @@ package hushcount.cli.admin;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.Hosts;
@@ -9,9 +10,11 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
+import hushcount.server.settings.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -115,9 +118,72 @@ final class Membership {
                 node.host());
     }
 
-    void drain(String id) throws IOException {
+    /** Each node is an id or a host. With {@code allBut}, they are those that stay. Returns the ids that leave. */
+    List<String> drain(List<String> named, boolean allBut) throws IOException {
         askCluster();
-        startDrain(id);
+        List<String> leaving = allBut
+                ? members.stream()
+                        .filter(member -> named.stream().noneMatch(name -> isNamed(member, name)))
+                        .map(NodeAddress::id)
+                        .toList()
+                : named.stream().map(this::idOf).distinct().toList();
+        if (leaving.size() > 1 && members.size() - leaving.size() < LEAST_NODES_AFTER_DRAIN) {
+            throw new Failure("a drain must leave three nodes, and this one would leave "
+                    + (members.size() - leaving.size()) + ". None is drained.");
+        }
+        for (String id : leaving) {
+            startDrain(id);
+        }
+        return leaving;
+    }
+
+    void awaitGone(List<String> nodes, Duration patience) {
+        if (!Deadline.after(patience).await(() -> haveLeft(nodes))) {
+            throw new Failure("the drain has not ended within " + Durations.format(patience)
+                    + ", and goes on. 'hushcount status' says what it waits for.");
+        }
+        System.out.println(nodes.isEmpty() ? "No node is to leave." : String.join(", ", nodes) + " can be stopped.");
+    }
+
+    private boolean haveLeft(List<String> nodes) {
+        Deadline.sleep(AdminCommand.POLL_PAUSE);
+        try {
+            return api.status().nodes().stream().noneMatch(node -> nodes.contains(node.id()));
+        } catch (Failure e) {
+            if (!e.mayPass()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    void revoke(List<String> named, SecretChange change) throws IOException {
+        var _ = givenDirectory().authority();
+        drain(named, false);
+        if (Files.exists(directory().joinSecretFile())) {
+            System.out.println("Stop those nodes now, so that they do not get the new secret.");
+            SecretChange.distrustUnfinished(directory());
+            change.run(api, directory(), members);
+        }
+    }
+
+    void changeSecret(SecretChange change) throws IOException {
+        askCluster();
+        change.run(api, directory(), members);
+    }
+
+    private String idOf(String name) {
+        List<NodeAddress> found =
+                members.stream().filter(member -> isNamed(member, name)).toList();
+        if (found.size() != 1) {
+            throw new Failure((found.isEmpty() ? "there is no node " : "several nodes run on ") + name
+                    + "; 'hushcount status' lists their ids");
+        }
+        return found.getFirst().id();
+    }
+
+    private static boolean isNamed(NodeAddress member, String name) {
+        return member.id().equals(name.strip()) || member.host().equalsIgnoreCase(name.strip());
     }
 
     private void startDrain(String id) throws IOException {
@@ -164,11 +230,8 @@ final class Membership {
             throws IOException {
         Stream<String> folders = directory.nodes().stream()
                 .map(node -> String.valueOf(node.root().getFileName()));
-        return Stream.of(nodes.stream().map(NodeAddress::id), folders, removed.stream())
-                .flatMap(ids -> ids)
-                .filter(id -> id.matches("n\\d{1,8}"))
-                .mapToInt(id -> Integer.parseInt(id.substring(1)))
-                .reduce(0, Math::max);
+        return NodeAddress.highestNumber(Stream.of(nodes.stream().map(NodeAddress::id), folders, removed.stream())
+                .flatMap(ids -> ids));
     }
 
     private ClusterDirectory givenDirectory() {

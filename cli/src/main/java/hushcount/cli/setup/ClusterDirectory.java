@@ -125,6 +125,28 @@ public record ClusterDirectory(Path root) {
         return Certificates.load(admin());
     }
 
+    public Path joinSecretFile() {
+        return admin().resolve("join-secret.json");
+    }
+
+    /** Takes the place of any earlier one here. The cluster accepts both until the earlier is retired. */
+    public void writeJoinSecret(List<NodeAddress> members) throws IOException {
+        NodeConfig template = template();
+        PrivateFiles.writeJson(
+                joinSecretFile(),
+                new JoinSecret(
+                        template.genesis(),
+                        members,
+                        template.plainHttp(),
+                        authority().delegate()));
+    }
+
+    /** For a new cluster whose nodes make their own folders. */
+    public void replaceFoldersByJoinSecret() throws IOException {
+        writeJoinSecret(template().seeds());
+        Directories.deleteTree(nodesFolder());
+    }
+
     /** Writes the folder of a node that joins these members. */
     public void addNode(NodeAddress node, List<NodeAddress> members) throws IOException {
         NodeConfig template = template();

@@ -64,6 +64,11 @@ public final class Hosts {
         return node;
     }
 
+    /** As {@link #parse} reads it. */
+    public static String format(NodeAddress node) {
+        return url(node, true).getAuthority() + (node.zone().isEmpty() ? "" : "@" + node.zone());
+    }
+
     public static boolean overlap(NodeAddress one, NodeAddress other) {
         return one.host().equals(other.host()) && Math.abs(one.port() - other.port()) < PORTS_USED;
     }

@@ -39,6 +39,11 @@ public final class InitCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Serve HTTPS on loopback too.")
     boolean tls;
 
+    @Option(
+            names = "--join",
+            description = "Write one secret for all nodes, in place of a folder for each. See 'node --join'.")
+    boolean join;
+
     @Mixin
     CreationOptions creation = new CreationOptions();
 
@@ -53,9 +58,16 @@ public final class InitCommand implements Callable<Integer> {
                 creation.testClock(),
                 !tls && Hosts.isLoopback(nodes.getFirst()));
 
-        System.out.println("Move each folder to its machine, and run 'hushcount node --dir FOLDER' there:\n");
-        for (NodeAddress node : nodes) {
-            System.out.printf("  %s  ->  %s%n", cluster.node(node.id()).root(), node.host());
+        if (join) {
+            cluster.replaceFoldersByJoinSecret();
+            System.out.printf("Give every machine %s, and run there:%n%n", cluster.joinSecretFile());
+            nodes.forEach(node -> System.out.println(
+                    "  hushcount node --dir FOLDER --join join-secret.json --address " + Hosts.format(node)));
+        } else {
+            System.out.println("Move each folder to its machine, and run 'hushcount node --dir FOLDER' there:\n");
+            for (NodeAddress node : nodes) {
+                System.out.printf("  %s  ->  %s%n", cluster.node(node.id()).root(), node.host());
+            }
         }
         System.out.printf("""
 

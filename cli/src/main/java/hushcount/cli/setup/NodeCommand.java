@@ -7,6 +7,7 @@ import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
 import hushcount.server.store.SystemCalls;
+import hushcount.server.view.Worker;
 import java.nio.channels.UnresolvedAddressException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,7 +38,7 @@ public final class NodeCommand implements Callable<Integer> {
             names = "--dir",
             required = true,
             paramLabel = "DIR",
-            description = "The node's folder, as 'init' or 'admin add-node' wrote it.")
+            description = "The node's folder, as 'init' or 'admin add-node' wrote it, or with --join an empty one.")
     Path dir = Path.of("");
 
     @Option(
@@ -47,10 +49,14 @@ public final class NodeCommand implements Callable<Integer> {
     @Nullable
     String bind;
 
+    @ArgGroup(exclusive = false, heading = "%nFor identical nodes:%n")
+    JoinedFolder.@Nullable Options join;
+
     @Override
     public Integer call() throws Exception {
         NodeDirectory directory = new NodeDirectory(dir.toAbsolutePath());
-        if (!Files.exists(directory.config())) {
+        JoinedFolder joined = join == null ? null : new JoinedFolder(directory, join);
+        if (joined == null && !Files.exists(directory.config())) {
             throw new Failure(dir + " is not a node's folder: it has no node.json. 'hushcount init' writes one for each"
                     + " machine, such as DIR/nodes/n1.");
         }
@@ -60,11 +66,16 @@ public final class NodeCommand implements Callable<Integer> {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, error) -> log.error("Thread {} died", thread.getName(), error));
-        try (DirectoryLock _ = DirectoryLock.acquire(dir)) {
+        try (DirectoryLock _ = DirectoryLock.acquire(PrivateFiles.createDirectories(dir))) {
+            if (joined != null) {
+                joined.prepare();
+            }
             PrivateFiles.makePrivate(directory.data());
             Node node = Node.start(directory, bind);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
-            throw new Failure(node.awaitFailure());
+            try (Worker _ = joined == null ? null : joined.watch(node)) {
+                throw new Failure(node.awaitFailure());
+            }
         } catch (UnresolvedAddressException e) {
             NodeConfig config = Json.read(Files.readAllBytes(directory.config()), NodeConfig.class);
             throw new Failure(

@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.local.LocalCluster;
 import hushcount.fixtures.Eventually;
 import hushcount.formats.Json;
 import java.io.IOException;
@@ -20,11 +21,15 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs the launcher as a user would: from some other folder, in the plain C locale. */
 public record Cli(Path launcher, Path workDir, Map<String, String> environment) {
-    static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
+    public static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
     public static final Duration PATIENCE = Duration.ofMinutes(2);
 
     /** A replayed day is 1,440 releases, each of which waits for the disk. */
     private static final Duration FOR_REPLAY = Duration.ofMinutes(10);
+
+    /** Options for a node that the launcher starts, so that many fit beside each other. */
+    public static final String SMALL_NODE =
+            LocalCluster.QUICK_START + " -Xms256m -Xmx256m -Xmn80m -Dhushcount.memory.bytes=1610612736";
 
     public static Cli in(Path workDir) {
         return new Cli(ROOT.resolve("bin/hushcount"), workDir, Map.of("LC_ALL", "C", "TZ", "Pacific/Chatham"));

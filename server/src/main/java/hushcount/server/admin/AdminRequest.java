@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hushcount.server.identity.NodeAddress;
@@ -17,6 +18,7 @@ import java.util.List;
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
     @JsonSubTypes.Type(name = "retire-certificates", value = AdminRequest.RetireCertificates.class),
+    @JsonSubTypes.Type(name = "retire-join-secrets", value = AdminRequest.RetireJoinSecrets.class),
     @JsonSubTypes.Type(name = "show-upgrade", value = AdminRequest.ShowUpgrade.class),
     @JsonSubTypes.Type(name = "finalize-upgrade", value = AdminRequest.FinalizeUpgrade.class),
     @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
@@ -48,6 +50,14 @@ public sealed interface AdminRequest {
 
     /** Has all nodes refuse a member's certificates that became valid before that time. */
     record RetireCertificates(String node, Instant before) implements AdminRequest {}
+
+    /**
+     * The same for every certificate that was signed with a join secret from before that time.
+     *
+     * @param evenInUse if not, it is refused while a running node has such a certificate
+     */
+    record RetireJoinSecrets(
+            Instant before, @JsonProperty("even_in_use") boolean evenInUse) implements AdminRequest {}
 
     /** Answered with an {@link UpgradeStatus}, as is the next. */
     record ShowUpgrade() implements AdminRequest {}

@@ -85,6 +85,7 @@ public final class ControllerService implements AutoCloseable {
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
+    private final JoinDesk joins;
     private final SaltKeeper saltKeeper;
     private final Worker worker;
     private volatile @Nullable Replica replica;
@@ -129,6 +130,7 @@ public final class ControllerService implements AutoCloseable {
         copies = new CopiedFolders(peers, raft);
         offers = new RosterOffers(env, rosters, founding.genesis());
         saltKeeper = new SaltKeeper(env);
+        joins = new JoinDesk(peers, founding, (operator, decider) -> ask(leader -> leader.carryOut(operator, decider)));
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -252,6 +254,9 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
+        if (order.request() instanceof AdminRequest.RetireJoinSecrets retirement) {
+            return joins.retire(order.operator(), retirement, rosters.current().nodes());
+        }
         return ask(leader -> carryOut(leader, order))
                 .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved
                                 && Json.read(answer, Protocol.Outcome.class).status() == 200

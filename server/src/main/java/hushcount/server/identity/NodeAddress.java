@@ -1,5 +1,7 @@
 package hushcount.server.identity;
 
+import java.util.stream.Stream;
+
 /**
  * A node and where it listens.
  *
@@ -14,6 +16,13 @@ public record NodeAddress(String id, String host, int port, String zone) {
         if (host.isBlank() || port < 1 || port > 65_533) {
             throw new IllegalArgumentException("node " + id + " needs a host, and a port from 1 to 65533");
         }
+    }
+
+    /** Among the ids of the usual form, such as n12; 0 if there is none. */
+    public static int highestNumber(Stream<String> ids) {
+        return ids.filter(id -> id.matches("n\\d{1,8}"))
+                .mapToInt(id -> Integer.parseInt(id.substring(1)))
+                .reduce(0, Math::max);
     }
 
     public int ingestPort() {

@@ -32,6 +32,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public final class Node implements AutoCloseable {
 
     private final Running running = new Running();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+
+    private BooleanSupplier removedEarlier = () -> false;
 
     private Node() {}
 
@@ -76,6 +79,10 @@ public final class Node implements AutoCloseable {
                 (caller, request) -> caller.equals(self.id())
                         ? CompletableFuture.supplyAsync(() -> install(request, directory), Environment.SYSTEM::spawn)
                         : CompletableFuture.failedFuture(new IOException("it takes a certificate of " + self.id())));
+        peers.register(
+                PeerMethod.JOIN_SECRET_IN_USE,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> Json.write(certificates.joinSecretValidFrom()), Environment.SYSTEM::spawn));
         Lanes lanes = new Lanes();
         Services services = running.keep(new Services(
                 Environment.SYSTEM,
@@ -114,6 +121,8 @@ public final class Node implements AutoCloseable {
         running.keep(services::resign);
         running.keep(new Worker(Environment.SYSTEM, "data-watch", () -> watch(directory.data())))
                 .start();
+        removedEarlier = () ->
+                services.link.current() == null && services.rosters.current().hasRemoved(self.id());
         var _ = services.rosters.stopped().thenAccept(failure::complete);
         LOG.info(
                 "Node {} of cluster {} runs hushcount {} on port {}",
@@ -151,6 +160,15 @@ public final class Node implements AutoCloseable {
     /** Returns only if the node must stop, with the reason. */
     public String awaitFailure() {
         return failure.join();
+    }
+
+    public void fail(String reason) {
+        failure.complete(reason);
+    }
+
+    /** Whether it has learned that it left the cluster before this start. */
+    public boolean wasRemovedEarlier() {
+        return removedEarlier.getAsBoolean();
     }
 
     @Override

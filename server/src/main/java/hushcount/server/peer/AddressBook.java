@@ -7,6 +7,9 @@ import java.util.Map;
 
 /** Learns whom a node serves, and whom it can call. */
 public interface AddressBook {
+    /** In {@code certifiedFrom}, it stands for the join secrets that certificates are signed with. No node's id has a space. */
+    String JOIN_SECRETS = "join secrets";
+
     /**
      * Takes the place of all that was known before.
      *

@@ -75,6 +75,11 @@ public final class PeerMethod {
     /** To the controller's leader: the days that the nodes need not keep, since the object store has them. */
     public static final int OFFLOAD_DAYS = 112;
 
+    /** To the controller's leader, from the holder of a join secret: an address, answered with the member that has it from now on. */
+    public static final int JOIN = 113;
+    /** When the join secret became valid that signed this node's certificate. */
+    public static final int JOIN_SECRET_IN_USE = 114;
+
     /** To any node of the controller: minutes for which a salt is to be used, answered with whether they are still free. */
     public static final int CLAIM_SALT = 68;
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */

@@ -9,8 +9,10 @@ import hushcount.rpc.RpcHandler;
 import hushcount.rpc.RpcServer;
 import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.tls.DelegateAuthority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -80,8 +82,11 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
     }
 
     @Override
-    public boolean admits(String name, Instant validFrom) {
-        return !validFrom.isBefore(certifiedFrom.getOrDefault(name, Instant.MIN));
+    public boolean admits(String name, List<X509Certificate> chain) {
+        Instant ownFrom = certifiedFrom.get(name);
+        Instant secretsFrom = certifiedFrom.get(JOIN_SECRETS);
+        return (ownFrom == null || !chain.getFirst().getNotBefore().toInstant().isBefore(ownFrom))
+                && (secretsFrom == null || !DelegateAuthority.validFrom(chain).isBefore(secretsFrom));
     }
 
     @Override

@@ -50,7 +50,7 @@ public final class Certificates {
     private final X509Certificate authority;
     private final PrivateKey authorityKey;
 
-    private Certificates(X509Certificate authority, PrivateKey authorityKey) {
+    Certificates(X509Certificate authority, PrivateKey authorityKey) {
         this.authority = authority;
         this.authorityKey = authorityKey;
     }
@@ -59,14 +59,57 @@ public final class Certificates {
     public static Certificates create(String clusterId) throws IOException {
         try {
             KeyPair keys = newKeys();
-            X500Name name = name("hushcount cluster " + clusterId);
-            X509v3CertificateBuilder draft = draft(
-                            name, keys.getPublic(), name, keys.getPublic(), Instant.now(), AUTHORITY_LIFE)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            return new Certificates(sign(draft, keys.getPrivate()), keys.getPrivate());
+            return selfSigned(name("hushcount cluster " + clusterId), keys);
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
+        }
+    }
+
+    private static Certificates selfSigned(X500Name name, KeyPair keys)
+            throws GeneralSecurityException, OperatorCreationException, IOException {
+        X509v3CertificateBuilder draft =
+                draft(name, keys.getPublic(), name, keys.getPublic(), Instant.now(), AUTHORITY_LIFE);
+        return new Certificates(sign(asAuthority(draft, 1), keys.getPrivate()), keys.getPrivate());
+    }
+
+    /** Whether its certificate forbids authorities below it, as those of releases before 4.0.0 do. */
+    public boolean forbidsDelegates() {
+        return authority.getBasicConstraints() == 0;
+    }
+
+    /** Replaces its certificate in a ca.pem by one of the same name and key that allows delegates. */
+    public void allowDelegatesIn(Path file) throws IOException {
+        try {
+            X509Certificate renewed =
+                    selfSigned(subject(), new KeyPair(authority.getPublicKey(), authorityKey)).authority;
+            StringBuilder text = new StringBuilder();
+            for (X509Certificate listed : TrustedCertificates.read(file)) {
+                text.append(PemFiles.text(listed.equals(authority) ? renewed : listed));
+            }
+            PemFiles.writeText(file, text.toString());
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot renew the authority's certificate: " + e.getMessage(), e);
+        }
+    }
+
+    /** A new authority below this one, which became valid after any that was made a second earlier. */
+    public DelegateAuthority delegate() throws IOException {
+        try {
+            KeyPair keys = newKeys();
+            Instant now = Instant.now();
+            X509v3CertificateBuilder draft = draft(
+                    subject(),
+                    authority.getPublicKey(),
+                    name("hushcount join secret of " + now),
+                    keys.getPublic(),
+                    now,
+                    AUTHORITY_LIFE);
+            return new DelegateAuthority(
+                    PemFiles.text(authority),
+                    PemFiles.text(sign(asAuthority(draft, 0), authorityKey)),
+                    PemFiles.text(keys.getPrivate()));
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot make a join secret: " + e.getMessage(), e);
         }
     }
 
@@ -108,25 +151,36 @@ public final class Certificates {
     }
 
     void issue(Path dir, String nodeId, List<String> hosts, Instant now) throws IOException {
+        PemFiles.writeCertificate(dir.resolve(TlsFiles.AUTHORITY), authority);
+        credentials(nodeId, hosts, now).writeTo(dir);
+    }
+
+    NodeCredentials credentials(String nodeId, List<String> hosts, Instant now) throws IOException {
         try {
             KeyPair keys = newKeys();
-            X500Name issuer =
-                    X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
             GeneralName[] names =
                     hosts.stream().distinct().map(Certificates::hostName).toArray(GeneralName[]::new);
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X509v3CertificateBuilder draft = draft(
-                            issuer, authority.getPublicKey(), name(nodeId), keys.getPublic(), now, NODE_LIFE)
+                            subject(), authority.getPublicKey(), name(nodeId), keys.getPublic(), now, NODE_LIFE)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-            PemFiles.writeCertificate(dir.resolve(TlsFiles.AUTHORITY), authority);
-            PemFiles.writeKey(dir.resolve(TlsFiles.KEY), keys.getPrivate());
-            PemFiles.writeCertificate(dir.resolve(TlsFiles.CERTIFICATE), sign(draft, authorityKey));
+            return new NodeCredentials(PemFiles.text(sign(draft, authorityKey)), PemFiles.text(keys.getPrivate()));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate for " + nodeId + ": " + e.getMessage(), e);
         }
+    }
+
+    private X500Name subject() {
+        return X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
+    }
+
+    private static X509v3CertificateBuilder asAuthority(X509v3CertificateBuilder draft, int levelsBelow)
+            throws IOException {
+        return draft.addExtension(Extension.basicConstraints, true, new BasicConstraints(levelsBelow))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     }
 
     private static GeneralName hostName(String host) {

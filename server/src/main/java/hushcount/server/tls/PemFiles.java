@@ -3,6 +3,7 @@ package hushcount.server.tls;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,11 @@ final class PemFiles {
     private PemFiles() {}
 
     static PrivateKey readKey(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
+        return parseKey(Files.readString(file, ISO_8859_1), file.toString());
+    }
+
+    static PrivateKey parseKey(String text, String origin) throws IOException {
+        try (PEMParser parser = new PEMParser(new StringReader(text))) {
             // OpenSSL may write a curve's parameters before its key.
             for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
                 Object found = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
@@ -30,24 +35,32 @@ final class PemFiles {
                     return new JcaPEMKeyConverter().getPrivateKey(key);
                 }
             }
-            throw new IOException(file + " does not hold an unencrypted private key. 'openssl pkey' decrypts one.");
+            throw new IOException(origin + " does not hold an unencrypted private key. 'openssl pkey' decrypts one.");
         }
     }
 
     static void writeKey(Path file, PrivateKey key) throws IOException {
-        write(file, new JcaPKCS8Generator(key, null));
+        writeText(file, text(key));
     }
 
     static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
-        write(file, certificate);
+        writeText(file, text(certificate));
     }
 
-    private static void write(Path file, Object content) throws IOException {
+    static String text(PrivateKey key) throws IOException {
+        return encode(new JcaPKCS8Generator(key, null));
+    }
+
+    static String text(X509Certificate certificate) throws IOException {
+        return encode(certificate);
+    }
+
+    private static String encode(Object content) throws IOException {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             writer.writeObject(content);
         }
-        writeText(file, text.toString());
+        return text.toString();
     }
 
     static void writeText(Path file, String text) throws IOException {

@@ -72,7 +72,11 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
     }
 
     X509Certificate certificate() {
-        return identity(newest()).chain.getFirst();
+        return chain().getFirst();
+    }
+
+    List<X509Certificate> chain() {
+        return identity(newest()).chain;
     }
 
     /** Files that cannot be used are tried again each time, since a change of owner leaves their times as they are. */

@@ -84,6 +84,11 @@ public final class TlsFiles {
         return TrustedCertificates.read(dir.resolve(AUTHORITY)).getFirst().getPublicKey();
     }
 
+    /** Of the certificate in use; see {@link DelegateAuthority#validFrom(java.util.List)}. */
+    public Instant joinSecretValidFrom() {
+        return DelegateAuthority.validFrom(own.chain());
+    }
+
     /** When the first of the certificates in use stops working. */
     public Instant expiry() {
         return Collections.min(List.of(own.expiry(), forHttp.expiry()));

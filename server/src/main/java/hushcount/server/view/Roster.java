@@ -2,6 +2,7 @@ package hushcount.server.view;
 
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.AddressBook;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cells each node is in one; see {@link Cells}. Stored format 1 names none, and all its nodes are one cell.
  * @param removed the ids that have left for good; unknown in stored formats 1 and 2
- * @param certifiedFrom for the members whose older certificates are refused, the time from which theirs must be valid
+ * @param certifiedFrom for the members whose older certificates are refused, the time from which theirs must be valid. The same for {@link AddressBook#JOIN_SECRETS}.
  * @param maintenance the members that the operator may stop, with the time until which that holds
  * @param level only a view's is to be believed, since a node's first roster is only a guess
  */
@@ -33,7 +35,7 @@ public record Roster(
         Level level) {
     public Roster {
         cells = Objects.requireNonNullElseGet(cells, () -> oneCell(nodes));
-        certifiedFrom = ofMembers(certifiedFrom, nodes);
+        certifiedFrom = ofMembers(certifiedFrom, nodes, AddressBook.JOIN_SECRETS);
         maintenance = ofMembers(maintenance, nodes);
         level = Objects.requireNonNullElse(level, Level.FIRST);
     }
@@ -52,10 +54,13 @@ public record Roster(
         return List.of(nodes.stream().map(NodeAddress::id).toList());
     }
 
-    private static Map<String, Instant> ofMembers(@Nullable Map<String, Instant> byNode, List<NodeAddress> nodes) {
+    private static Map<String, Instant> ofMembers(
+            @Nullable Map<String, Instant> byNode, List<NodeAddress> nodes, String... others) {
         Map<String, Instant> kept = new TreeMap<>(Objects.requireNonNullElse(byNode, Map.of()));
         if (!kept.isEmpty()) {
-            kept.keySet().retainAll(nodes.stream().map(NodeAddress::id).collect(Collectors.toSet()));
+            kept.keySet()
+                    .retainAll(Stream.concat(nodes.stream().map(NodeAddress::id), Stream.of(others))
+                            .collect(Collectors.toSet()));
         }
         return Collections.unmodifiableMap(kept);
     }
@@ -96,6 +101,10 @@ public record Roster(
         return removed == null || removed.contains(node);
     }
 
+    public boolean hasRemoved(String node) {
+        return removed != null && removed.contains(node) && node(node).isEmpty();
+    }
+
     /** Whether a node is kept free of shards, for the controller's sake. */
     public boolean spares(String node) {
         return Genesis.sparesController(nodes.size()) && controller.target().contains(node);
@@ -103,6 +112,12 @@ public record Roster(
 
     public List<NodeAddress> withoutSpared(List<NodeAddress> some) {
         return some.stream().filter(node -> !spares(node.id())).toList();
+    }
+
+    public Optional<NodeAddress> nodeAt(String host, int port) {
+        return nodes.stream()
+                .filter(node -> node.host().equals(host) && node.port() == port)
+                .findFirst();
     }
 
     public Optional<NodeAddress> node(String id) {

@@ -19,6 +19,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.LostDays;
@@ -70,6 +71,8 @@ public record Administration(
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
             case AdminRequest.RetireCertificates(String node, Instant before) -> retireCertificates(node, before);
+            case AdminRequest.RetireJoinSecrets(Instant before, boolean _) ->
+                retireCertificates(AddressBook.JOIN_SECRETS, before);
             case AdminRequest.ShowUpgrade() -> unchanged(new Upgrade(state, nodeReports).describe());
             case AdminRequest.FinalizeUpgrade() -> new Upgrade(state, nodeReports).order();
             case AdminRequest.BeginMaintenance(List<String> nodes, Duration length) ->
@@ -219,7 +222,7 @@ public record Administration(
     private Decision retireCertificates(String node, Instant before) {
         Roster roster = state.topology().roster();
         Map<String, String> answer = Map.of("retired", node);
-        if (roster.node(node).isEmpty()
+        if ((roster.node(node).isEmpty() && !node.equals(AddressBook.JOIN_SECRETS))
                 || !before.isAfter(roster.certifiedFrom().getOrDefault(node, Instant.MIN))) {
             return unchanged(answer);
         }

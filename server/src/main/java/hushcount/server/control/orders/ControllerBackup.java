@@ -1,5 +1,6 @@
 package hushcount.server.control.orders;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.placement.Placements;
@@ -11,6 +12,7 @@ import hushcount.server.control.state.Policy;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the members; none in stored format 2
  * @param leavingNodes the members that were draining or revoked; none in stored format 2
  * @param secretHashes by day, to tell whether a day's plan is still the same
+ * @param joinSecretsFrom earlier join secrets are retired; null if none is
  */
 public record ControllerBackup(
         Instant taken,
@@ -50,7 +53,8 @@ public record ControllerBackup(
         List<AuditEntry> audit,
         List<Spending> spending,
         List<Integer> unrecordedDays,
-        Map<Integer, String> secretHashes) {
+        Map<Integer, String> secretHashes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom) {
     public ControllerBackup {
         nodes = Objects.requireNonNullElse(nodes, List.of());
         leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
@@ -80,7 +84,8 @@ public record ControllerBackup(
                 Auditing.forBackup(state.audit()),
                 state.schedule().spent().entries(),
                 state.schedule().unrecordedDays(),
-                state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)));
+                state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)),
+                state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS));
     }
 
     /**
@@ -104,7 +109,7 @@ public record ControllerBackup(
                 .merged()
                 .map(next::with)
                 .orElse(next);
-        next = withEarlierDaysInDoubt(next);
+        next = withJoinSecretsRetired(withEarlierDaysInDoubt(next));
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)
@@ -120,6 +125,15 @@ public record ControllerBackup(
             progress = progress.without(Progress.Hold.UNBEGUN);
         }
         return progress.equals(state.progress()) ? next : next.with(progress);
+    }
+
+    private ControllerState withJoinSecretsRetired(ControllerState state) {
+        Roster roster = state.topology().roster();
+        return joinSecretsFrom != null
+                        && joinSecretsFrom.isAfter(
+                                roster.certifiedFrom().getOrDefault(AddressBook.JOIN_SECRETS, Instant.MIN))
+                ? state.withNext(roster.withCertifiedFrom(AddressBook.JOIN_SECRETS, joinSecretsFrom))
+                : state;
     }
 
     /** A cluster that was created again learns here that there were days before its own, which other files may hold. */

@@ -1,0 +1,105 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.fixtures.Lengthy;
+import hushcount.server.admin.Status;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that have nothing but the join secret and an empty folder. */
+@Lengthy
+class JoinIT {
+    private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    private final List<Cli.Run> started = new ArrayList<>();
+
+    @AfterEach
+    void stopNodes() {
+        started.forEach(node -> node.process().destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void revokingANodeEndsTheSecretThatItKnew() throws Exception {
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START);
+                AutoCloseable _ = drill.load()) {
+            Path newest = new ClusterDirectory(drill.cluster.directory()).joinSecretFile();
+            drill.run("admin", "new-join-secret").ok();
+            Path mounted = Files.copy(newest, work.resolve("mounted.json"));
+            Path old = Files.copy(newest, work.resolve("old.json"));
+            int port = FreePorts.find(3);
+            start("staying", mounted, port);
+            drill.awaitStatus("the fourth node", status -> status.nodes().size() == 4);
+            Cli.Run distrusted = start("leaving", old, port + 10);
+            drill.awaitStatus("the fifth node", status -> status.nodes().size() == 5);
+            drill.playUntilSettled(5);
+
+            drill.run("admin", "revoke", "n5", "--wait", "1s").failsWith("still use an older join secret: n4.");
+            Files.copy(newest, mounted, StandardCopyOption.REPLACE_EXISTING);
+            assertThat(drill.run("admin", "new-join-secret").ok()).contains("refused from now on");
+            assertThat(mounted).hasSameBinaryContentAs(newest);
+            start("stranger", old, port + 20).finish().failsWith("has retired this join secret");
+            drill.playUntilSettled(4);
+
+            // Its folder is used again, as a volume is when a StatefulSet grows back. It was cut off before it heard of
+            // its removal.
+            distrusted.close();
+            Cli.Run returned = start("leaving", mounted, port + 10);
+            drill.await(
+                    "a new member, or an exit",
+                    () -> !returned.process().isAlive()
+                            || drill.api(Role.OPERATOR).status().nodes().size() == 5);
+            if (!returned.process().isAlive()) {
+                assertThat(returned.err()).contains("n5 has left the cluster");
+                start("leaving", mounted, port + 10);
+            }
+            assertThat(drill.playUntilSettled(5).nodes())
+                    .extracting(Status.NodeStatus::id)
+                    .containsExactly("n1", "n2", "n3", "n4", "n6");
+
+            drill.run("admin", "drain", "n3,n4,n6").failsWith("None is drained");
+            drill.run("admin", "drain", "n4", "n6").ok();
+            drill.playUntilSettled(3);
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void emptyNodesCountNothingUntilTheOperatorHasSpoken() throws IOException {
+        int port = FreePorts.find(2);
+        Cli cli = Cli.in(work);
+        cli.run("init", "--join", "--dir", "prod", "--hosts", "127.0.0.1:" + port, "--test-clock", START)
+                .ok();
+        Path secret = work.resolve("prod/admin/join-secret.json");
+        start("wrong", work.resolve("prod/admin/access.json"), port).finish().failsWith("is not a join secret");
+        start("first", secret, port);
+        Cli.Run second = start("second", secret, port + 10);
+
+        second.await(() -> second.err().contains("nor told that this is its first start"));
+        assertThat(cli.run("status", "--dir", "prod").ok()).contains("WITHHELD").doesNotContain("n2");
+        cli.run("admin", "begin", "--first-start", "--dir", "prod").ok();
+        second.await(() -> second.err().contains("Node n2 of cluster"));
+    }
+
+    private Cli.Run start(String folder, Path secret, int port) {
+        started.add(Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", Cli.SMALL_NODE)
+                .start("node", "--dir", folder, "--join", secret, "--address", "127.0.0.1:" + port));
+        return started.getLast();
+    }
+}
