@@ -23,19 +23,19 @@ import org.jose4j.keys.EllipticCurves;
 import org.jose4j.lang.JoseException;
 
 /** A real Kafka broker on loopback, as a process of its own. Its clients must log in by SASL. */
-final class Broker implements AutoCloseable {
+public final class Broker implements AutoCloseable {
     static final String OAUTH_LOGIN = "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required";
 
     private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
 
-    final String address;
+    public final String address;
     private final Path home;
     private final ProcessBuilder command;
     private Process process;
     private final EllipticCurveJsonWebKey issuerKey;
 
     /** Returns at once. Kafka's clients wait for it. */
-    Broker(Path home) throws IOException, JoseException {
+    public Broker(Path home) throws IOException, JoseException {
         this.home = home;
         issuerKey = EcJwkGenerator.generateJwk(EllipticCurves.P256);
         issuerKey.setKeyId("only");
@@ -123,7 +123,7 @@ final class Broker implements AutoCloseable {
         assertThat(kill.onExit().join().exitValue()).isZero();
     }
 
-    static Map<String, String> login(String password) {
+    public static Map<String, String> login(String password) {
         return Map.of(
                 "security.protocol", "SASL_PLAINTEXT",
                 "sasl.mechanism", "PLAIN",
@@ -146,7 +146,7 @@ final class Broker implements AutoCloseable {
         return token.getCompactSerialization();
     }
 
-    Map<String, Object> client(Map<String, ?> more) {
+    public Map<String, Object> client(Map<String, ?> more) {
         Map<String, Object> properties = new HashMap<>(more);
         properties.putAll(login("secret"));
         properties.put("bootstrap.servers", address);
