@@ -56,6 +56,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
 | | [copies-and-backups.md](copies-and-backups.md) | Telling a copied folder from its original, sealing backups, and restoring settings and tokens |
 | | [object-storage.md](object-storage.md) | A backup after every release, old days off the nodes, and a witness outside the disks |
+| | [joining.md](joining.md) | Identical nodes, the Helm chart, and one command for all ways out |
 | | [rolling-upgrades.md](rolling-upgrades.md) | Levels, finalizing in two steps, maintenance, and what remains |
 | Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |
 | | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |

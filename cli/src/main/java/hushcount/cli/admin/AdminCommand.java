@@ -37,6 +37,7 @@ import tools.jackson.databind.JsonNode;
             ConfigCommand.class,
             CatalogueCommand.class,
             MaintenanceCommand.class,
+            RecoverCommand.class,
             UpgradeCommand.class
         })
 public final class AdminCommand {

@@ -50,13 +50,17 @@ record BackupFolder(Path root, String name) implements BackupPlace {
 
     /** What the cluster has to back up. Fails if this folder is another cluster's. */
     DayBackups.Contents contents(Api api) throws IOException {
-        var contents = Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Contents.class);
+        DayBackups.Contents contents = contentsOf(api);
         if (Files.exists(label())
                 && !Files.readString(label(), ISO_8859_1).strip().equals(contents.cluster())) {
             throw new Failure(name + " holds backups of another cluster than " + contents.cluster()
                     + ", which answered. If its file '" + DayBackups.LABEL + "' is only damaged, delete it.");
         }
         return contents;
+    }
+
+    static DayBackups.Contents contentsOf(Api api) {
+        return Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Contents.class);
     }
 
     Path label() {

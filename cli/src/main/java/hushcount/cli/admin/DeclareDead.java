@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,32 @@ final class DeclareDead implements AutoCloseable {
                     node.id(),
                     new RpcConnection(InetSocketAddress.createUnresolved(node.host(), node.peerPort()), tls));
         }
+    }
+
+    /**
+     * Who answers.
+     *
+     * @param silent the other nodes that do not
+     * @param controllerHasMajority counting this node, even if it is stopped
+     */
+    record RollCall(boolean controllerLeads, boolean selfRuns, List<String> silent, boolean controllerHasMajority) {}
+
+    RollCall callRoll() {
+        Set<String> running = new HashSet<>();
+        // A process's first handshakes can outlast the time-out by themselves.
+        for (int round = 0; round < 2; round++) {
+            running.addAll(
+                    ask(nodes.keySet(), PeerMethod.ROSTER, roster.version()).keySet());
+        }
+        List<String> silent = nodes.keySet().stream()
+                .filter(node -> !running.contains(node) && !node.equals(self))
+                .toList();
+        List<String> controller = roster.controller().members();
+        return new RollCall(
+                status(running).isPresent(),
+                running.contains(self),
+                silent,
+                2 * controller.stream().filter(silent::contains).count() < controller.size());
     }
 
     void run(List<String> dead, boolean moved, Duration patience) throws IOException {

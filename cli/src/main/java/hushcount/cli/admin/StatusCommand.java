@@ -58,7 +58,7 @@ public final class StatusCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static Status ask(Api api) {
+    static Status ask(Api api) {
         Api.Response answer = api.read("/v1/status");
         try {
             return Json.MAPPER.treeToValue(answer.require(), Status.class);
@@ -67,7 +67,7 @@ public final class StatusCommand implements Callable<Integer> {
                     ? e
                     : new Failure(
                             e.getMessage()
-                                    + "\nIf nodes wait to hear from one that cannot come back, see 'hushcount admin declare-dead --help'. If most of the controller's nodes or their disks are gone for good, see 'hushcount admin declare-controller-lost --help'.");
+                                    + "\nIf some nodes cannot come back, run 'hushcount admin recover --node FOLDER' on another's machine. It chooses between the orders declare-dead and declare-controller-lost.");
         }
     }
 
@@ -116,6 +116,7 @@ public final class StatusCommand implements Callable<Integer> {
                 lines.add("  Shards    " + String.join(", ", withheld.shards()));
             }
             lines.add("  Remedy    " + withheld.remedy());
+            lines.add("            `hushcount admin recover` weighs the orders with you.");
         }
         if (status.movingShards() > 0) {
             lines.add("Moving      " + status.movingShards() + " shards");

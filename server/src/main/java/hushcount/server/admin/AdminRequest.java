@@ -24,6 +24,7 @@ import java.util.List;
     @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
     @JsonSubTypes.Type(name = "end-maintenance", value = AdminRequest.EndMaintenance.class),
     @JsonSubTypes.Type(name = "show-maintenance", value = AdminRequest.ShowMaintenance.class),
+    @JsonSubTypes.Type(name = "show-trouble", value = AdminRequest.ShowTrouble.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
@@ -72,6 +73,9 @@ public sealed interface AdminRequest {
     record EndMaintenance(List<String> nodes) implements AdminRequest {}
 
     record ShowMaintenance() implements AdminRequest {}
+
+    /** Answered with a {@link Trouble}. */
+    record ShowTrouble() implements AdminRequest {}
 
     /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
     record GiveUp(String node) implements AdminRequest {}

@@ -6,9 +6,11 @@ import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Trouble;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
+import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Auditing;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
@@ -279,7 +281,12 @@ public final class ControllerService implements AutoCloseable {
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();
             }
-            return Auditing.decide(admin, order.request());
+            Administration.Decision decision = Auditing.decide(admin, order.request());
+            // Only the leader's own memory holds this reason for a delay.
+            return decision.answer().equals(Trouble.of(Trouble.Kind.DELAYED))
+                            && leader.storeCheck().waitsBecause().isPresent()
+                    ? new Administration.Decision(decision.next(), null, Trouble.of(Trouble.Kind.AWAITS_STORE))
+                    : decision;
         });
         if (skips && outcome.status() == 200) {
             leader.storeCheck().skip();

@@ -35,7 +35,9 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
 
     /** Throws {@link Refusal} unless the request may be decided. */
     void admit(AdminRequest request, Progress progress) {
-        if (!progress.holds(Hold.UNCLAIMED) || request instanceof AdminRequest.SetClock) {
+        if (!progress.holds(Hold.UNCLAIMED)
+                || request instanceof AdminRequest.SetClock
+                || request instanceof AdminRequest.ShowTrouble) {
             return;
         }
         if (!(request instanceof AdminRequest.Claim(String proof))) {

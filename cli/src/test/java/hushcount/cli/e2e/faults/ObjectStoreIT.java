@@ -129,7 +129,7 @@ class ObjectStoreIT {
             drill.setClock(drill.now().plus(ofMinutes(1)));
             assertThat(drill.awaitWithheld("only the object store").halted()).isFalse();
             drill.send(100);
-            drill.run("admin", "skip-store-check").ok();
+            drill.run("admin", "recover", "--confirm", "skip-store-check").ok();
             drill.playMinute();
             drill.run("admin", "skip-store-check").failsWith("No release waits");
             assertThat(drill.run("admin", "audit").ok()).contains("skip-store-check");
@@ -175,8 +175,8 @@ class ObjectStoreIT {
             drill.restartAll(_ -> disk.putImageBack(image));
             drill.awaitWithheld("rolled back");
             drill.assertTakesNoEvents();
-            drill.run("admin", "abandon-day").ok();
-            operator(drill, "restore", store.url).ok();
+            operator(drill, "recover", "--confirm=abandon-day,restore,give-up-days")
+                    .ok();
             drill.assertUnchanged();
             assertThat(drill.run("admin", "token", "list").ok()).contains("late");
         }
@@ -244,8 +244,8 @@ class ObjectStoreIT {
                 Files.writeString(work.resolve("settings.toml"), Drill.NOISY + moreSettings));
     }
 
-    private Cli.Run operator(Drill drill, String command, String place) {
+    private Cli.Run operator(Drill drill, String command, String argument) {
         return ObjectStore.withCredentials(Cli.in(work))
-                .run("admin", command, place, "--dir", drill.cluster.directory());
+                .run("admin", command, argument, "--dir", drill.cluster.directory());
     }
 }

@@ -1,0 +1,224 @@
+package hushcount.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.cli.admin.WayOut.Name;
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status;
+import hushcount.server.admin.Trouble;
+import hushcount.server.admin.Trouble.Kind;
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.StoreAddress;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+
+@Command(
+        name = "recover",
+        header = "Find out why the cluster has stopped, and lead it out.",
+        description =
+                "It says what happened, and what each way out would cost. It gives an order only once you type its name, and then looks again.",
+        sortOptions = false)
+final class RecoverCommand implements Callable<Integer> {
+    /** Longer than the controller takes to notice a silent node. */
+    private static final Duration FOR_NEWS = Duration.ofSeconds(15);
+
+    private static final Duration FOR_EFFECT = Duration.ofMinutes(1);
+
+    @ParentCommand
+    AdminCommand admin = new AdminCommand();
+
+    @Option(
+            names = "--backup",
+            paramLabel = "PLACE",
+            converter = BackupPlace.Converter.class,
+            description = "What to restore from (default: the settings' object store).")
+    @Nullable
+    BackupPlace backup;
+
+    @Option(
+            names = "--node",
+            paramLabel = "FOLDER",
+            description = "The folder of a node on this machine, for the orders that need no controller and no token.")
+    @Nullable
+    Path node;
+
+    @Option(
+            names = "--confirm",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Ask nothing, and give these orders whenever one is offered: ${COMPLETION-CANDIDATES}.")
+    @Nullable
+    List<Name> confirmed;
+
+    @Mixin
+    AuthorityKey key = new AuthorityKey();
+
+    private final BufferedReader operator = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+
+    @Override
+    public Integer call() throws IOException {
+        WaysOut ways = new WaysOut(admin, key, node);
+        if (node != null && leadOutWithoutController(node, ways)) {
+            return 0;
+        }
+        Api api = admin.connection.api(Role.OPERATOR);
+        Trouble trouble = examine(api);
+        Name last = null;
+        while (true) {
+            // Restoring again brings more back only after another order.
+            BackupPlace unrestored = last == Name.RESTORE ? null : backupPlace(api);
+            boolean mayLackSettings = trouble.kind() == Kind.NONE && last == Name.ABANDON_DAY;
+            List<WayOut> offered = mayLackSettings && unrestored != null
+                    ? List.of(ways.restore(unrestored))
+                    : ways.from(trouble, unrestored);
+            System.out.println("\n" + account(trouble, api.status()));
+            if (offered.isEmpty()) {
+                return 0;
+            }
+            if (confirmed != null && trouble.kind() == Kind.DELAYED) {
+                throw new Failure("no order is given unasked for a delay that may pass");
+            }
+            WayOut chosen = choose(offered);
+            give(chosen, trouble);
+            last = chosen.name();
+            trouble = last == Name.RESTORE ? examine(api) : awaitChange(api, trouble);
+        }
+    }
+
+    /** A cluster whose disks were emptied takes the days only after the abandonment, and that only after it has taken the tokens. */
+    private void give(WayOut chosen, Trouble trouble) throws IOException {
+        try {
+            chosen.order().run();
+        } catch (Failure e) {
+            if (trouble.kind() != Kind.EMPTIED
+                    || chosen.name() != Name.RESTORE
+                    || ask(admin.connection.api(Role.OPERATOR)).kind() == Kind.EMPTIED) {
+                throw e;
+            }
+        }
+    }
+
+    /** Returns false, having done nothing, if the controller has a leader. */
+    private boolean leadOutWithoutController(Path folder, WaysOut ways) throws IOException {
+        DeclareDead.RollCall found;
+        try (DeclareDead peers = new DeclareDead(new NodeDirectory(folder))) {
+            found = peers.callRoll();
+        }
+        if (found.controllerLeads()) {
+            return false;
+        }
+        if (found.silent().isEmpty() || (found.controllerHasMajority() && !found.selfRuns())) {
+            throw new Failure(
+                    found.selfRuns()
+                            ? "the controller has no leader, although every node answers. 'hushcount status --url NODE' says what each waits for."
+                            : "start this node first");
+        }
+        System.out.println("The controller has no leader, and these nodes do not answer: "
+                + String.join(", ", found.silent()) + ". Bringing them back loses nothing.");
+        choose(List.of(
+                        found.controllerHasMajority()
+                                ? ways.declareDead(found.silent())
+                                : ways.declareControllerLost(found.silent())))
+                .order()
+                .run();
+        return true;
+    }
+
+    private @Nullable BackupPlace backupPlace(Api api) {
+        StoreAddress store =
+                backup != null ? null : BackupFolder.contentsOf(api).store();
+        BackupPlace place = store == null ? backup : new BackupBucket(store);
+        if (place == null && confirmed != null && confirmed.contains(Name.RESTORE)) {
+            throw Failure.misuse(
+                    "the cluster's settings name no object store, so give what to restore from with --backup");
+        }
+        return place;
+    }
+
+    private WayOut choose(List<WayOut> offered) throws IOException {
+        offered.forEach(way -> System.out.print("\n" + way.describe()));
+        List<String> names = confirmed == null
+                ? List.of(askForName())
+                : confirmed.stream().map(Name::toString).toList();
+        WayOut chosen = offered.stream()
+                .filter(way -> names.contains(way.name().toString()))
+                .findFirst()
+                .orElseThrow(() -> new Failure("none of these orders was confirmed, so none is given"));
+        System.out.println("\nGiving the order " + chosen.name() + ".");
+        return chosen;
+    }
+
+    private String askForName() throws IOException {
+        System.out.print("\nType an order's name to give it, or nothing to stop: ");
+        System.out.flush();
+        return Objects.requireNonNullElse(operator.readLine(), "").strip();
+    }
+
+    /** Waits first for the nodes' reports, since one that has just died or caught up still looks as it was. */
+    private static Trouble examine(Api api) {
+        long startNanos = System.nanoTime();
+        Deadline deadline = Deadline.after(FOR_NEWS);
+        while (!StatusCommand.ask(api).isNewerThan(Duration.ofNanos(System.nanoTime() - startNanos))
+                && !deadline.passed()) {
+            Deadline.sleep(AdminCommand.POLL_PAUSE);
+        }
+        return ask(api);
+    }
+
+    private static Trouble awaitChange(Api api, Trouble before) {
+        Deadline deadline = Deadline.after(FOR_EFFECT);
+        Trouble now = examine(api);
+        while (isUnderWay(before, now) && !deadline.passed()) {
+            Deadline.sleep(AdminCommand.POLL_PAUSE);
+            now = ask(api);
+        }
+        if (now.equals(before)) {
+            throw new Failure(
+                    "the order has had no effect so far. 'hushcount status' says what the cluster waits for.");
+        }
+        return now;
+    }
+
+    private static boolean isUnderWay(Trouble before, Trouble now) {
+        return now.equals(before) || now.kind() == Kind.DELAYED;
+    }
+
+    private static Trouble ask(Api api) {
+        return Json.MAPPER.treeToValue(api.admin(new AdminRequest.ShowTrouble()), Trouble.class);
+    }
+
+    private static String account(Trouble trouble, Status status) {
+        Status.Withheld withheld = status.withheld();
+        List<String> lines = new ArrayList<>();
+        if (withheld != null) {
+            lines.add("The release of " + withheld.minute() + " is withheld. " + withheld.reason());
+        } else {
+            lines.add(
+                    trouble.kind() == Kind.NONE
+                            ? "No release is withheld, and none is in doubt."
+                            : "No release is withheld just now.");
+        }
+        if (withheld != null && trouble.kind() == Kind.DELAYED) {
+            lines.add(withheld.remedy());
+        }
+        status.problems().forEach(problem -> lines.add("  " + problem));
+        return String.join("\n", lines);
+    }
+}

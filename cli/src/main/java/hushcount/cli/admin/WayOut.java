@@ -1,0 +1,37 @@
+package hushcount.cli.admin;
+
+import java.util.Locale;
+
+/**
+ * One order that {@code admin recover} offers.
+ *
+ * @param name what the operator types to confirm it
+ * @param command the same order as it is given by hand, after {@code hushcount admin}
+ * @param condition what the operator must know to be true, since the cluster cannot
+ */
+record WayOut(Name name, String command, String condition, String cost, Parts.Work order) {
+    enum Name {
+        RESTORE,
+        FIRST_START,
+        BEGIN,
+        NO_BACKUP,
+        ABANDON_DAY,
+        DECLARE_MOVED,
+        SKIP_STORE_CHECK,
+        DECLARE_DEAD,
+        DECLARE_LOST,
+        DECLARE_CONTROLLER_LOST,
+        GIVE_UP,
+        GIVE_UP_DAYS;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    String describe() {
+        return "%s%n  Only if  %s%n  Cost     %s%n  Order    hushcount admin %s%n"
+                .formatted(name, condition, cost, command);
+    }
+}

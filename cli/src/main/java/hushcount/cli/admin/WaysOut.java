@@ -1,0 +1,167 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.admin.WayOut.Name;
+import hushcount.cli.api.Failure;
+import hushcount.server.admin.Trouble;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runbook: the orders that answer each {@link Trouble}, the safest first.
+ *
+ * @param node the folder of a node on this machine
+ */
+record WaysOut(
+        AdminCommand admin, AuthorityKey key, @Nullable Path node) {
+    private static final Duration FOR_LEADERS = Duration.ofMinutes(2);
+    private static final String SECOND_BUDGET =
+            "Nothing. But if you are wrong, minutes are published twice, which spends a second privacy budget.";
+    private static final String REST_OF_DAY =
+            "Today's releases end where they stand. Unpublished events are dropped, and none is taken until midnight UTC.";
+
+    /** @param backup null if there is none that could bring anything back */
+    List<WayOut> from(Trouble trouble, @Nullable BackupPlace backup) {
+        String gone = String.join(", ", trouble.nodes()) + " cannot be brought back, which would lose nothing.";
+        return switch (trouble.kind()) {
+            case NONE -> List.of();
+            case UNCLAIMED -> restoreOr(backup, firstStart(), withoutBackup());
+            case EMPTIED -> restoreOr(backup, withoutBackup());
+            case UNBEGUN ->
+                List.of(
+                        abandon("The lost cluster may have run today, by UTC."),
+                        new WayOut(
+                                Name.BEGIN,
+                                "begin",
+                                "The lost cluster did not run on the UTC day on which this one was started.",
+                                SECOND_BUDGET,
+                                () -> admin.begin(false, key)));
+            case COPIED ->
+                List.of(
+                        abandon("The folders may be old, and no silent node of the controller has its original."),
+                        new WayOut(
+                                Name.DECLARE_MOVED,
+                                "declare-moved",
+                                "You copied the folders of stopped nodes, and the originals have not run since and never will.",
+                                SECOND_BUDGET,
+                                admin::declareMoved));
+            case DAY_SPOILED -> List.of(abandon("You have read the reason above. There is no other way."));
+            case AWAITS_STORE ->
+                List.of(new WayOut(
+                        Name.SKIP_STORE_CHECK,
+                        "skip-store-check",
+                        "The store cannot be brought back, and no disk or machine was put back from a snapshot.",
+                        SECOND_BUDGET,
+                        admin::skipStoreCheck));
+            case AWAITS_SILENT_NODES -> List.of(declareDead(trouble.nodes()));
+            case LEDGER_WITH_ONE_COPY -> List.of(declareLost(trouble.survivors(), gone), abandon(gone));
+            case SHARD_WITH_NO_COPY -> List.of(abandon(gone));
+            case DELAYED -> List.of(abandon("The remedy above has failed."));
+            case LOST_RELEASES ->
+                restoreOr(
+                        backup,
+                        new WayOut(
+                                Name.GIVE_UP_DAYS,
+                                "give-up-days",
+                                "Every backup has been restored."
+                                        + (trouble.nodes().isEmpty()
+                                                ? ""
+                                                : " Bring back or drain " + String.join(", ", trouble.nodes())
+                                                        + " first."),
+                                "Readers are told that those minutes have no release, and streams pass them.",
+                                admin::giveUpDays));
+            case DRAIN_WAITS ->
+                restoreOr(
+                        backup,
+                        new WayOut(
+                                Name.GIVE_UP,
+                                "give-up " + trouble.nodes().getFirst(),
+                                gone,
+                                "Days that only this node holds can never be read again.",
+                                () -> admin.giveUp(trouble.nodes().getFirst())));
+        };
+    }
+
+    WayOut restore(BackupPlace backup) {
+        return new WayOut(
+                Name.RESTORE,
+                "restore " + (backup instanceof BackupBucket bucket ? "'" + bucket.address() + "'" : backup),
+                "That is the newest backup.",
+                "Nothing. It undoes no change that the cluster remembers.",
+                () -> admin.restore(backup, null, key));
+    }
+
+    WayOut declareDead(List<String> silent) {
+        return new WayOut(
+                Name.DECLARE_DEAD,
+                "declare-dead " + Objects.toString(node, "FOLDER") + " " + String.join(",", silent),
+                String.join(", ", silent)
+                        + " is stopped for good, and no other node's disk was put back from a snapshot.",
+                "Nothing. But if a disk was put back, acknowledged events may be lost.",
+                () -> admin.declareDead(requireNode(), silent, false, FOR_LEADERS));
+    }
+
+    WayOut declareControllerLost(List<String> silent) {
+        return new WayOut(
+                Name.DECLARE_CONTROLLER_LOST,
+                "declare-controller-lost " + node,
+                String.join(", ", silent)
+                        + " are stopped for good, this node is stopped, and you give this order on no other.",
+                "The rest of the day, which must be abandoned, and any release or change that only those nodes had.",
+                () -> admin.declareControllerLost(requireNode()));
+    }
+
+    private List<WayOut> restoreOr(@Nullable BackupPlace backup, WayOut... others) {
+        return Stream.concat(Stream.ofNullable(backup).map(this::restore), Stream.of(others))
+                .toList();
+    }
+
+    private WayOut firstStart() {
+        return new WayOut(
+                Name.FIRST_START,
+                "begin --first-start",
+                "No cluster has ever run from these folders, their copies or this join secret.",
+                SECOND_BUDGET,
+                () -> admin.begin(true, key));
+    }
+
+    private WayOut withoutBackup() {
+        return new WayOut(
+                Name.NO_BACKUP,
+                "abandon-day --no-backup",
+                "The earlier cluster is lost, and has no backup. If it has, name it with --backup.",
+                "All earlier days, and today until midnight UTC. The first settings and tokens hold again, also revoked ones.",
+                () -> admin.abandonDay(null, true, key));
+    }
+
+    private WayOut abandon(String condition) {
+        return new WayOut(
+                Name.ABANDON_DAY, "abandon-day", condition, REST_OF_DAY, () -> admin.abandonDay(null, false, key));
+    }
+
+    /** One survivor at a time, as the order by hand is. */
+    private WayOut declareLost(Map<String, List<Integer>> survivors, String condition) {
+        Map.Entry<String, List<Integer>> first = new TreeMap<>(survivors).firstEntry();
+        String shards = first.getValue().stream().map(String::valueOf).collect(Collectors.joining(","));
+        return new WayOut(
+                Name.DECLARE_LOST,
+                "declare-lost --shard " + shards + " --survivor " + first.getKey(),
+                condition,
+                "Events that were acknowledged since the last release may be lost. Have producers send them again, which counts none twice.",
+                () -> admin.declareLost(first.getValue(), first.getKey()));
+    }
+
+    private Path requireNode() {
+        if (node == null) {
+            throw new Failure(
+                    "this order takes a node's certificate: run the command on a running node's machine, with --node FOLDER");
+        }
+        return node;
+    }
+}

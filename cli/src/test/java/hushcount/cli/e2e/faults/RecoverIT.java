@@ -1,0 +1,130 @@
+package hushcount.cli.e2e.faults;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.e2e.Cli;
+import hushcount.cli.e2e.Drill;
+import hushcount.cli.e2e.Play;
+import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code admin recover} finds the order that each loss needs, and gives none unasked. */
+@Lengthy
+class RecoverIT {
+    private static final Instant START = Instant.parse("2026-03-05T23:59:00Z");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    @Test
+    void movedFoldersGoOnOnlyAtTheOperatorsTypedWord() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START)) {
+            drill.playMinute();
+            assertThat(recover(drill, "abandon-day").ok()).contains("No release is withheld");
+
+            drill.restartAll(node -> {
+                drill.saveFolder(node);
+                drill.putFolderBack(node);
+            });
+            drill.awaitWithheld("are copies");
+            Cli.Run unsure = answer(drill, "yes\n");
+            unsure.failsWith("none is given");
+            assertThat(unsure.out())
+                    .containsSubsequence(
+                            "are copies", "abandon-day", "midnight UTC", "declare-moved", "second privacy budget");
+            drill.assertTakesNoEvents();
+
+            answer(drill, "declare-moved\n").ok();
+            drill.playMinute();
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void emptiedDisksAreRestoredAbandonedAndRestoredAgain() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {
+            drill.playMinute();
+            drill.playMinute();
+            drill.run("admin", "backup", "backups").ok();
+            drill.restartAll(LocalNode::wipe);
+            drill.awaitWithheld("emptied");
+
+            recover(drill, "restore,no-backup").isMisuse("--backup");
+            assertThat(drill.run(
+                                    "admin",
+                                    "recover",
+                                    "--backup",
+                                    "backups",
+                                    "--confirm",
+                                    "restore,abandon-day,give-up-days")
+                            .ok())
+                    .containsSubsequence("the order restore", "the order abandon-day", "2026-03-05 is restored");
+            drill.assertUnchanged(START, START);
+        }
+    }
+
+    @Test
+    void aPowerCutThatOneNodeDoesNotSurviveNeedsNoControllerAndNoToken() throws IOException {
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
+            drill.playMinute();
+            drill.awaitSettled();
+            drill.running().forEach(LocalNode::kill);
+            Path folder = drill.node("n1").directory().root();
+            Cli.Run alone = Cli.in(work).run("admin", "recover", "--node", folder, "--confirm", "declare-dead");
+            alone.failsWith("none is given");
+            assertThat(alone.out()).contains("declare-controller-lost");
+
+            drill.node("n1").start();
+            drill.node("n2").start();
+            drill.await(
+                    "the wait for n3",
+                    () -> drill.api(Role.OPERATOR).get("/v1/status").body().contains("waiting to hear from n3"));
+            Cli.in(work)
+                    .run("admin", "recover", "--node", folder, "--confirm", "declare-dead")
+                    .ok();
+            drill.playMinute();
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void eachLedgerGoesOnFromItsLastCopy() throws IOException {
+        try (Drill drill = new Drill(work, 5, Drill.EXACT, START.minus(ofMinutes(30)))) {
+            List<Play> counted = drill.playMinute();
+            drill.awaitEveryCopy();
+            drill.node("n1").kill();
+            drill.node("n2").kill();
+            drill.pushClock(drill.now().plus(ofMinutes(1)));
+            drill.awaitStatus(
+                    "two silent nodes",
+                    status -> status.problems().containsAll(List.of("n1 is not answering", "n2 is not answering")));
+            drill.run("admin", "drain", "n1", "n2").ok();
+
+            // Whether it also sees the releases catch up before it returns depends on the machine.
+            assertThat(recover(drill, "declare-lost,abandon-day").out())
+                    .contains("the order declare-lost")
+                    .doesNotContain("the order abandon-day");
+            drill.publishUntil(drill.now());
+            assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
+        }
+    }
+
+    private static Cli.Run recover(Drill drill, String confirmed) {
+        return drill.run("admin", "recover", "--confirm", confirmed);
+    }
+
+    private Cli.Run answer(Drill drill, String typed) throws IOException {
+        Cli.Run run = Cli.in(work).start("admin", "recover", "--dir", drill.cluster.directory());
+        run.write(typed);
+        return run.finish();
+    }
+}

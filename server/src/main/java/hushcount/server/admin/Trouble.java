@@ -1,0 +1,41 @@
+package hushcount.server.admin;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What keeps a cluster from going on by itself, as far as it decides which order can help.
+ *
+ * @param nodes the silent ones that it is about
+ * @param survivors for {@link Kind#LEDGER_WITH_ONE_COPY}, the shards by the node that has their last copy
+ */
+public record Trouble(Kind kind, List<String> nodes, Map<String, List<Integer>> survivors) {
+    public enum Kind {
+        NONE,
+        /** It was created from copied folders or a join secret, and does not know whether it has a past. */
+        UNCLAIMED,
+        /** The same, but a witness shows that it has one. */
+        EMPTIED,
+        /** It was restored, and does not know whether the lost cluster ran today. */
+        UNBEGUN,
+        /** The controller's folders may be old copies. */
+        COPIED,
+        /** It is halted, and nothing can save the day. */
+        DAY_SPOILED,
+        AWAITS_STORE,
+        /** Ledger shards have a majority, which waits to hear from silent nodes. */
+        AWAITS_SILENT_NODES,
+        LEDGER_WITH_ONE_COPY,
+        SHARD_WITH_NO_COPY,
+        /** A release is withheld for a reason that nodes, disks or time can still mend. */
+        DELAYED,
+        /** Some published minutes are on no node. */
+        LOST_RELEASES,
+        /** A dead node's drain waits, since it may hold the last copy of a day. */
+        DRAIN_WAITS
+    }
+
+    public static Trouble of(Kind kind) {
+        return new Trouble(kind, List.of(), Map.of());
+    }
+}
