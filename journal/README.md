@@ -35,6 +35,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
 | | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and why a small artist's week stays too low |
+| | [catalogue-history.md](catalogue-history.md) | Keeping the catalogue that each day was counted with |
 | | [store-speed.md](store-speed.md) | Why the new ledger misses its targets for processor time, and what each change gained |
 | | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
@@ -62,6 +63,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |
 | | [command-line.md](command-line.md) | Local clusters, start-up time, and `send` |
 | | [connectors.md](connectors.md) | `replay`, and Kafka in both directions |
+| | [labels-tools.md](labels-tools.md) | Sign-on as tokens without a secret, and intervals that add up in SQL |
 | | [dashboard.md](dashboard.md) | Showing what a noisy count is worth, and the demo |
 | Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |

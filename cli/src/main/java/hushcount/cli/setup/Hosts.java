@@ -93,7 +93,7 @@ public final class Hosts {
     }
 
     public static boolean isLoopback(NodeAddress node) {
-        return Connection.isLoopback(node.host());
+        return NodeAddress.isLoopback(node.host());
     }
 
     public static URI url(NodeAddress node, boolean plainHttp) {

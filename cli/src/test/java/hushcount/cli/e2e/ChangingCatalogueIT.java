@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.local.LocalCluster;
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -21,6 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Reads of rollups and the watch list, without noise, across midnight and after the catalogue that counted them was replaced. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -36,13 +38,15 @@ class ChangingCatalogueIT {
     private static final String RELEASES = """
             track,artist,artist_id,label,released
             evening,Cy,c1,Harbour,2026-03-06T21:00Z
-            night,Cy,c1,Harbour,2026-03-07T00:10Z
+            late,Cy,c1,Harbour,2026-03-07T21:00Z
+            night,Cy,c1,Harbour,2026-03-08T00:10Z
             own,Ada,a1,Harbour,1999
             """;
 
     private static final String FIRST_CATALOGUE = RELEASES + """
             withdrawn,Ada,a1,Rival,1999
             solo,Bo,,Harbour,1999
+            deleted,Eve,e1,Harbour,1999
             """;
 
     private static final String SECOND_CATALOGUE = RELEASES + """
@@ -70,10 +74,11 @@ class ChangingCatalogueIT {
                 .strip();
         harbour = cluster.api(cluster.nodes().getFirst(), token);
         store(Files.writeString(work.resolve("first.csv"), FIRST_CATALOGUE));
-        playAt("06T21:00", "evening", "own", "withdrawn", "solo", "debut");
+        playAt("06T21:00", "evening", "own", "withdrawn", "solo", "debut", "deleted");
         store(Files.writeString(work.resolve("second.csv"), SECOND_CATALOGUE));
-        playAt("07T00:10", "night");
-        advanceTo("07T00:20");
+        playAt("07T21:00", "late", "solo", "debut");
+        playAt("08T00:10", "night");
+        advanceTo("08T00:20");
     }
 
     @AfterAll
@@ -115,12 +120,11 @@ class ChangingCatalogueIT {
                 .isEqualTo(FANS);
         assertThat(read("count", "artist=Ada&artist_id=a1&region=US&minute=2026-03-06"))
                 .isEqualTo(2 * FANS);
-        assertThat(read("change", "track=evening&first_plays_since=2026-03-06T21:00Z&since=6h"))
+        assertThat(read("change", "track=evening&first_plays_since=2026-03-06T21:00Z&since=2d"))
                 .isEqualTo(FANS);
     }
 
     @Test
-    @KnownBug(ids = "CR1", shownBy = "both days' releases")
     void aLabelsFirstPlaysAcrossMidnightIncludeTheEarlierDaysReleases() {
         assertThat(read("change", "label=Harbour&first_plays_since=release&since=6h"))
                 .as("both days' releases")
@@ -128,7 +132,6 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR2", shownBy = "the day before the id")
     void anArtistWhoGetsAnIdKeepsHerEarlierDays() {
         assertThat(read("count", "artist=Bo&region=US&minute=2026-03-06"))
                 .as("the day before the id")
@@ -136,7 +139,6 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR3", shownBy = "an unwatched track")
     void anUnwatchedTrackIsRefusedAlsoWithATime() {
         assertThat(analyst.read("/v1/counts?track=own&first_plays_since=2026-03-06T21:00Z&minute=2026-03-06")
                         .status())
@@ -145,7 +147,6 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR3", shownBy = "an artist who was added later")
     void anArtistWhomTheDaysCatalogueLackedIsReadByHerTracks() {
         assertThat(read("count", "artist=Di&region=US&minute=2026-03-06"))
                 .as("an artist who was added later")
@@ -153,11 +154,42 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    @KnownBug(ids = "CR4", shownBy = "a row with a rival's plays")
     void aSharedArtistsRowStaysHiddenOnceTheRivalsTrackIsWithdrawn() {
         assertThat(harbour.read("/v1/counts?artist=Ada&artist_id=a1&region=US&minute=2026-03-06")
                         .status())
                 .as("a row with a rival's plays")
                 .isEqualTo(404);
+    }
+
+    @Test
+    void aLabelsTopHasTheArtistsWhoseCountedTracksWereAllItsOwn() {
+        assertThat(harbour.read("/v1/top?key=artist,region&minute=2026-03-06")
+                        .require()
+                        .findValuesAsString("artist"))
+                .containsExactlyInAnyOrder("Bo", "Cy", "Eve");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"artist=Bo", "artist_id=b1", "artist=Di", "artist=Di&artist_id=d1"})
+    void aPeriodAndASeriesTakeInTheDaysBeforeAnArtistsKey(String artist) {
+        assertThat(read("change", artist + "&region=US&since=2d")).isEqualTo(2 * FANS);
+        assertThat(analyst.read("/v1/series?" + artist + "&region=US&from=2026-03-06&to=2026-03-07&per=1d")
+                        .require()
+                        .findValues("change"))
+                .map(JsonNode::asInt)
+                .containsExactly(FANS, FANS);
+    }
+
+    @Test
+    void anArtistWhomNoCatalogueHadIsRefused() {
+        assertThat(analyst.read("/v1/counts?artist=Nobody&artist_id=n1&region=US")
+                        .status())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void aReleasesTimeIsKnownAfterItsCatalogueWasReplaced() {
+        assertThat(read("count", "track=evening&first_plays_since=release&minute=2026-03-06"))
+                .isEqualTo(FANS);
     }
 }

@@ -12,6 +12,7 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,17 +31,22 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
             Topology topology, Published day, List<byte[]> keys, int[] minutes) {
         if (!seen.scope().where().isEmpty()) {
             DayKeys fields = new DayKeys(day.day());
-            keys.stream()
-                    // Estimates need the tallies, which no request can name.
-                    .filter(key -> !Tallies.isTally(KeyCodec.keyIndex(key, 0)))
-                    .map(fields::decode)
-                    .forEach(this::require);
+            Map<Integer, Catalogue> makers = new HashMap<>();
+            for (byte[] key : keys) {
+                int keyIndex = KeyCodec.keyIndex(key, 0);
+                // Estimates need the tallies, which no request can name.
+                if (!Tallies.isTally(keyIndex)) {
+                    require(
+                            fields.decode(key),
+                            makers.computeIfAbsent(keyIndex, _ -> seen.makerOf(fields.catalogueOf(keyIndex))));
+                }
+            }
         }
         return all.lookUp(topology, day, keys, minutes);
     }
 
-    private void require(Map<String, String> key) {
-        if (!seen.allowsLookUp(key)) {
+    private void require(Map<String, String> key, Catalogue madeBy) {
+        if (!seen.allowsLookUp(key, madeBy)) {
             throw new Refusal(
                     404,
                     "There is no key %s within this token's scope, %s."
@@ -66,7 +72,7 @@ record ScopedCounters(CounterReader all, Catalogue seen) implements CounterReade
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {
-        return filter.within(
-                seen, new DayKeys(day.day()).specs().get(filter.keyIndex()).fields());
+        DayKeys keys = new DayKeys(day.day());
+        return filter.within(seen, keys.specs().get(filter.keyIndex()).fields(), keys.catalogueOf(filter.keyIndex()));
     }
 }
