@@ -29,7 +29,7 @@ final class DayUpload {
     /** A release waits for only two copies, so the one that uploads may be a moment behind. */
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
-private static final int TRIES_OF_A_HOLDER = 10;
+    private static final int TRIES_OF_A_HOLDER = 10;
 
     private final Environment env;
     private final Peers peers;
@@ -93,22 +93,23 @@ private static final int TRIES_OF_A_HOLDER = 10;
     /** If all fail, it is with the first one's reason. */
     private CompletableFuture<StoredFile> askInTurn(List<String> holders, ShardUploader.Request request) {
         String node = holders.getFirst();
-        return askPatiently(node, request, TRIES_OF_A_HOLDER)
-                .exceptionallyCompose(failure -> {
-                    CompletableFuture<StoredFile> failed = CompletableFuture.failedFuture(new IOException(
-                            node + ", counter " + request.shard() + ": " + RpcException.describe(failure)));
-                    return holders.size() == 1
-                            ? failed
-                            : askInTurn(holders.subList(1, holders.size()), request)
-                                    .exceptionallyCompose(_ -> failed);
-                });
+        return askPatiently(node, request, TRIES_OF_A_HOLDER).exceptionallyCompose(failure -> {
+            CompletableFuture<StoredFile> failed = CompletableFuture.failedFuture(
+                    new IOException(node + ", counter " + request.shard() + ": " + RpcException.describe(failure)));
+            return holders.size() == 1
+                    ? failed
+                    : askInTurn(holders.subList(1, holders.size()), request).exceptionallyCompose(_ -> failed);
+        });
     }
 
     /** Only a holder that answers is tried again. */
     private CompletableFuture<StoredFile> askPatiently(String node, ShardUploader.Request request, int tries) {
-        return ask(node, request).exceptionallyComposeAsync(
-                failure -> tries > 1 && RpcException.is(RpcException.Kind.REMOTE, failure) ? askPatiently(node, request, tries - 1) : CompletableFuture.failedFuture(failure),
-                env.after(BETWEEN_TRIES));
+        return ask(node, request)
+                .exceptionallyComposeAsync(
+                        failure -> tries > 1 && RpcException.is(RpcException.Kind.REMOTE, failure)
+                                ? askPatiently(node, request, tries - 1)
+                                : CompletableFuture.failedFuture(failure),
+                        env.after(BETWEEN_TRIES));
     }
 
     private CompletableFuture<StoredFile> ask(String node, ShardUploader.Request request) {
