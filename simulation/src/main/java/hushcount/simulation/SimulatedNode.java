@@ -12,6 +12,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.node.Services;
 import hushcount.server.peer.Peers;
+import hushcount.server.read.chart.Charts;
 import hushcount.server.read.release.Releases;
 import hushcount.server.store.Directories;
 import hushcount.server.view.HeapLender;
@@ -68,7 +69,7 @@ final class SimulatedNode {
     private boolean installed;
 
     /** What an HTTP request has to work with. */
-    record Api(Environment env, Services services, Releases releases) {}
+    record Api(Environment env, Services services, Releases releases, Charts charts) {}
 
     interface Request<T> {
         T answer(Api api) throws IOException, InterruptedException, ExecutionException;
@@ -265,6 +266,7 @@ final class SimulatedNode {
                     _ -> {
                         throw new UnsupportedOperationException("no scenario has an object store");
                     },
+                    /* leastJournalBytes= */ 256,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));
@@ -276,7 +278,11 @@ final class SimulatedNode {
                     watcher.accept(Objects.requireNonNull(services.link.current()));
                 }
             });
-            Api api = new Api(process, services, new Releases(process, services.link, services.link));
+            Api api = new Api(
+                    process,
+                    services,
+                    new Releases(process, services.link, services.link),
+                    new Charts(process, process.maxHeapBytes() / 10));
             services.join(List::of);
             born.started.complete(api);
         } catch (IOException e) {

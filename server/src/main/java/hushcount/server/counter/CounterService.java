@@ -14,6 +14,7 @@ import hushcount.server.counter.copy.RemoteDays;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.serve.ClusterReader;
 import hushcount.server.counter.serve.ReadServer;
@@ -43,6 +44,7 @@ public final class CounterService implements AutoCloseable {
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
 
     private final ClusterView views;
+    private final Journal journal;
     private final Copies copies;
     private final Driver driver;
     private final Checkpointer checkpointer;
@@ -53,6 +55,7 @@ public final class CounterService implements AutoCloseable {
     private final RemoteDays remoteDays;
     private final Worker handing;
 
+    /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
     public CounterService(
             Environment env,
             Genesis genesis,
@@ -63,13 +66,16 @@ public final class CounterService implements AutoCloseable {
             FileCopier copier,
             DiskGuard disk,
             LocalFiles files,
+            int leastJournalBytes,
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        copies = new Copies(env, directory, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
+        journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
+        copies =
+                new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
-        checkpointer = new Checkpointer(env, copies, views, driver::wake);
+        checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
         remoteDays = new RemoteDays(env, views, disk, copies::get);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, remoteDays, driver::wake);
         server = new ReadServer(env, peers, views, hasher, files, this::store, remoteDays);
@@ -182,6 +188,7 @@ public final class CounterService implements AutoCloseable {
         remoteDays.close();
         server.close();
         copies.close();
+        journal.close();
     }
 
     private Duration handOver(Handover handover) throws IOException {

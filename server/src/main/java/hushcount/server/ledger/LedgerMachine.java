@@ -39,6 +39,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Joins a copy of a shard to Raft and the disk. Applying an entry takes its effects to the files and its rows
@@ -52,6 +54,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     static final byte[] NOT_APPLIED = {};
     /** Slots of this size open in about a tenth of a second. */
     private static final long SMALL_SHARD_BYTES = 16 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
 
     /** What the machine needs of its node. None of these may wait for the machine. */
     interface Surroundings {
@@ -69,6 +73,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** There may be work for {@link #tendFiles}. */
         void filesGrew();
+
+        /** Whether the effects that the node's copies have yet to write take more than their share of the heap. */
+        boolean hasTooMuchUnwritten();
 
         FrozenCatalogues catalogues();
 
@@ -175,6 +182,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     /** About what the next snapshot will write. */
     long imageBytes() {
+        return unwrittenBytes();
+    }
+
+    /** The effects that are only in the heap. */
+    final long unwrittenBytes() {
         Loaded state = loaded;
         return state == null ? 0 : state.files.pendingBytes();
     }
@@ -199,12 +211,18 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return slotAllowance > 0;
     }
 
+    /** Whether events would notice the time that its slots take to open. */
+    boolean isLarge() {
+        Loaded state = loaded;
+        return state != null && state.judge.neededBytes() > SMALL_SHARD_BYTES;
+    }
+
     Heirs.Warmth warmth() {
         Loaded state = loaded;
         if (state != null && hasAllowance() && !state.judge.isWarm()) {
             return Heirs.Warmth.WARMING;
         }
-        if (state == null || state.judge.neededBytes() <= SMALL_SHARD_BYTES) {
+        if (!isLarge()) {
             return Heirs.Warmth.SMALL;
         }
         return hasAllowance() ? Heirs.Warmth.WARM : Heirs.Warmth.COLD;
@@ -250,7 +268,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 surroundings.listenersDropped(shard);
             } else if (failedAudit != null) {
                 return false;
-            } else if (kept < firstKeptDay.get() || !state.files.work()) {
+            } else if (kept < firstKeptDay.get() || !takeUpkeepStep(state)) {
                 Standing now = standing;
                 return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
@@ -270,6 +288,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     @Override
     public byte[] apply(long index, byte[] bytes) throws IOException {
+        workOffDebt(current());
         lock.lock();
         try {
             check();
@@ -485,6 +504,35 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
         surroundings.filesGrew();
+    }
+
+    private boolean takeUpkeepStep(Loaded state) throws IOException {
+        setting.threads.upkeepTurn.lock();
+        try {
+            return state.files.work();
+        } finally {
+            setting.threads.upkeepTurn.unlock();
+        }
+    }
+
+    /**
+     * Leaders slow down only for the followers that a majority needs. So a copy whose upkeep is far behind does that work before
+     * it applies more, and the entries wait in its log instead of its heap.
+     */
+    private void workOffDebt(Loaded state) {
+        try {
+            boolean mustWrite =
+                    state.files.pendingBytes() >= setting.limits.files().runBytes() / 4
+                            && surroundings.hasTooMuchUnwritten();
+            if (mustWrite) {
+                state.files.writePending();
+            }
+            if (backlog(0).hasOutrunUpkeep()) {
+                takeUpkeepStep(state);
+            }
+        } catch (IOException e) {
+            LOG.debug("Ledger {} leaves a failed step to its upkeep, which will meet the same failure", shard, e);
+        }
     }
 
     /** The rows go first, since a release waits for a seal. */

@@ -5,6 +5,7 @@ import hushcount.formats.Json;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.bucket.S3Bucket;
 import hushcount.server.bucket.StoreCredentials;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.http.HttpApi;
 import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
@@ -96,6 +97,7 @@ public final class Node implements AutoCloseable {
                 lanes,
                 LedgerLimits.DEFAULT,
                 buckets(directory),
+                Journal.USUAL_LEAST_BYTES,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));

@@ -63,6 +63,7 @@ public final class Services implements AutoCloseable {
     private final String self;
     private final RaftHost raft;
     private final SampledClock wallClock;
+    private final int processors;
     private final DiskProbe diskProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
@@ -94,6 +95,7 @@ public final class Services implements AutoCloseable {
             HeapLender heap,
             LedgerLimits limits,
             Bucket.Opener buckets,
+            int leastJournalBytes,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -102,6 +104,7 @@ public final class Services implements AutoCloseable {
         folder = new FolderLevel(data, config, peers::requireLevel);
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
+        processors = env.processors();
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
@@ -127,7 +130,17 @@ public final class Services implements AutoCloseable {
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));
             counter = running.keep(new CounterService(
-                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
+                    env,
+                    genesis,
+                    data.resolve("counter"),
+                    link,
+                    anyCell,
+                    ledger.feed(),
+                    copier,
+                    disk,
+                    files,
+                    leastJournalBytes,
+                    metrics));
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
@@ -200,6 +213,7 @@ public final class Services implements AutoCloseable {
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
                 clockOffset(),
+                new NodeReport.Machine(processors, disk.totalBytes()),
                 ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),

@@ -114,10 +114,11 @@ class LedgerMachineTest {
 
     @Test
     @Lengthy
-    void followersStayWarmOnlyWhileThereIsRoom() throws IOException {
+    void onlyTheSuccessorStaysWarmAndOnlyWhileThereIsRoom() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
-            LedgerService follower = ledgers.on("c");
+            until(() -> leads(ledgers, "a"));
+            LedgerService follower = ledgers.on("b");
             until(() -> follower.listenerBytes() > 0);
 
             follower.shareMemory(() -> 0, () -> false);
@@ -125,7 +126,7 @@ class LedgerMachineTest {
             assertAcknowledged(ledgers, 1, plays(2, HORIZON));
 
             follower.shareMemory(() -> 0, () -> true);
-            until(() -> follower.listenerBytes() > 0);
+            until(() -> follower.listenerBytes() > 0 && ledgers.on("c").listenerBytes() == 0);
         }
     }
 

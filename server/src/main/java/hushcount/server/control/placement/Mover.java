@@ -69,13 +69,14 @@ final class Mover {
     Mover(
             List<NodeAddress> usable,
             Cells cells,
+            NodeSizes sizes,
             NodeReports nodeReports,
             RoomForecast forecast,
             Predicate<String> unwanted,
             int copies,
             Throttle throttle) {
         this.cells = cells;
-        this.loads = new Loads(usable, cells);
+        this.loads = new Loads(usable, cells, sizes);
         this.cellLoads = new CellLoads(cells, unwanted.negate());
         this.nodeReports = nodeReports;
         this.forecast = forecast;
@@ -210,13 +211,31 @@ final class Mover {
                 int zoneGain = loads.sharingZone(from, staying) - loads.sharingZone(to.get(), staying);
                 boolean evener = !straddles
                         && cells.cellOf(to.get()) == cells.cellOf(from)
-                        && loads.of(from) - loads.of(to.get()) > cargo.weight() + Loads.TOLERANCE;
+                        && loads.isEvenerAfterMoving(cargo.weight(), from, to.get());
                 if (zoneGain > 0 || (zoneGain == 0 && evener)) {
                     return Optional.of(start(placement, new Move(staying, to.get()), cargo));
                 }
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether no copy is coming to the node or leaving it. */
+    boolean isIdle(String node) {
+        return !arrivals.containsKey(node) && !departures.containsKey(node);
+    }
+
+    /** Whether a node could take a member's place now, at no cost to the shard's zones or its cell. */
+    boolean mayReplace(Placement placement, String from, String to, Cargo cargo) {
+        List<String> staying = without(placement.target(), from);
+        return !placement.heldBy(to)
+                && isIdle(to)
+                && loads.isUsable(to)
+                && cells.cellOf(to) == cells.cellOf(from)
+                && loads.sharingZone(to, staying) <= loads.sharingZone(from, staying)
+                && isSteady(placement)
+                && !nodeReports.isSlowNewcomer(to)
+                && forecast.fitsEasily(to, cargo.needed());
     }
 
     /** The move of one more copy into a cell, if one costs the shard no zone. */
@@ -248,9 +267,15 @@ final class Mover {
                 || placement.members().stream().anyMatch(node -> sources.getOrDefault(node, 0) >= throttle.sources())) {
             return placement;
         }
-        Placement moving = new Placement(
-                placement.members(),
-                Stream.concat(move.staying().stream(), Stream.of(move.to())).toList());
+        return begin(
+                placement,
+                Stream.concat(move.staying().stream(), Stream.of(move.to())).toList(),
+                cargo);
+    }
+
+    /** Counts a move to those nodes as under way. */
+    Placement begin(Placement placement, List<String> target, Cargo cargo) {
+        Placement moving = new Placement(placement.members(), target);
         placement.target().forEach(node -> loads.add(node, -cargo.weight()));
         cellLoads.add(placement, -cargo.weight());
         count(moving, cargo);

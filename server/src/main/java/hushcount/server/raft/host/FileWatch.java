@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,11 @@ import org.slf4j.LoggerFactory;
 final class FileWatch {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileWatch.class);
     private static final long READ_BYTES_PER_SECOND = 512 << 10;
+
+    private static final long MOST_BYTES_WITHOUT_TURN = 16 << 20;
+
+    /** After a crash every replica owes a reading. All at once, they would take the disk from the slots that events wait for. */
+    private static final Semaphore READING_TURN = new Semaphore(1, true);
 
     private final ReplicaParts parts;
     private final ReplicaFiles files;
@@ -89,11 +95,20 @@ final class FileWatch {
         isDoubted = false;
         readNanos = readsAll ? now : readNanos;
         look = CompletableFuture.supplyAsync(
-                () -> findDamage(readsAll),
+                () -> readsAll && bytes > MOST_BYTES_WITHOUT_TURN ? readAllInTurn() : findDamage(readsAll),
                 task -> Urgency.BULK
                         .daemons("raft-" + parts.link().groupId() + "-watch")
                         .newThread(task)
                         .start());
+    }
+
+    private Optional<IOException> readAllInTurn() {
+        READING_TURN.acquireUninterruptibly();
+        try {
+            return run.isUp() ? findDamage(true) : Optional.empty();
+        } finally {
+            READING_TURN.release();
+        }
     }
 
     private Optional<IOException> findDamage(boolean readsAll) {
