@@ -141,7 +141,7 @@ final class ShardUploader implements AutoCloseable {
         boolean continues = before != null
                 && before.lineage().equals(saved.lineage())
                 && before.store().equals(request.store())
-                && stored.hasEndOf(before.versions().getLast());
+                && stored.stillHas(before.versions().getLast());
         List<StoredFile> versions = new ArrayList<>(
                 continues ? Objects.requireNonNull(before).versions() : List.of(emptyFile(slot, saved)));
         StoredFile start = versions.getLast();

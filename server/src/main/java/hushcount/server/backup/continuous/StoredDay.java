@@ -75,9 +75,11 @@ final class StoredDay {
         }
     }
 
-    /** Somebody may have emptied the bucket since the file was written. */
-    boolean hasEndOf(StoredFile file) throws IOException {
-        return bucket.has(nameOf(file.pieces().getLast()));
+    /** Somebody may have deleted objects since. A log is asked about with each release, so only its end is looked for. */
+    boolean stillHas(StoredFile file) throws IOException {
+        return file.archive()
+                ? isListed(file, bucket.list(folderOf(name()) + StoredFile.ARCHIVES + file.shard() + "."))
+                : bucket.has(nameOf(file.pieces().getLast()));
     }
 
     void delete(StoredFile.Piece piece) throws IOException {
@@ -90,7 +92,11 @@ final class StoredDay {
         Map<String, Long> sizes = bucket.list(folderOf(name()) + StoredFile.ARCHIVES);
         return files.size() == day.counterShards()
                 && files.values().stream()
-                        .flatMap(file -> file.pieces().stream())
+                        .allMatch(file -> isListed(file, sizes));
+    }
+
+    private boolean isListed(StoredFile file, Map<String, Long> sizes) {
+        return file.pieces().stream()
                         .allMatch(piece -> sizes.getOrDefault(nameOf(piece), 0L)
                                 == AuthenticatedStream.sealedBytes(piece.bytes()));
     }
