@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param prices null if the day has none
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record PlanFile(
+record PlanFile(
         Day day,
         int firstMinute,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] prices) {
-    public static PlanFile of(Day day, PriceTables tables) throws IOException {
+    static PlanFile of(Day day, PriceTables tables) throws IOException {
         ClosedDay closed = new ClosedDay(day);
         Prices prices = tables.pricesOf(day.plan().calibration())
                 .orElseThrow(() -> new IOException("this node has no copy of that day's prices yet"));
