@@ -27,8 +27,8 @@ public final class Prices {
     private static final int STEP_BITS = 4;
     private static final int FINGERPRINT_MASK = 0xFFF0;
     private static final long EACH_ENTRY = 0x0001_0001_0001_0001L;
- private static final long EACH_FINGERPRINT = 0xFFF0_FFF0_FFF0_FFF0L;
- private static final long EACH_TOP_BIT = 0x8000_8000_8000_8000L;
+    private static final long EACH_FINGERPRINT = 0xFFF0_FFF0_FFF0_FFF0L;
+    private static final long EACH_TOP_BIT = 0x8000_8000_8000_8000L;
 
     /** About one key in 50 then finds its bucket full, and keeps the price 1. */
     private static final int KEYS_PER_BUCKET = 5;
@@ -101,8 +101,7 @@ public final class Prices {
 
     /** Compares a word's four fingerprints at once, since a ledger asks for every event and a branch would often be mispredicted. */
     private static int stepIn(long word, long hash) {
-        long differences =
-                ((word ^ ((hash & FINGERPRINT_MASK) * EACH_ENTRY)) & EACH_FINGERPRINT) >>> STEP_BITS;
+        long differences = ((word ^ ((hash & FINGERPRINT_MASK) * EACH_ENTRY)) & EACH_FINGERPRINT) >>> STEP_BITS;
         long matches = ((EACH_TOP_BIT - differences) & EACH_TOP_BIT) >>> (Short.SIZE - 1);
         // At most one entry that is not empty matches, so the sum of the matches' steps is that entry's.
         return (int) (((word & (matches * (STEPS - 1))) * EACH_ENTRY) >>> (Long.SIZE - Short.SIZE));

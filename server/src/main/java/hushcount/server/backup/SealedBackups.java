@@ -91,11 +91,11 @@ public final class SealedBackups implements DayBackups {
     }
 
     /** What DAY.plan holds before it is sealed. */
- public InputStream planFileOf(Day closed) throws IOException {
- return new ByteArrayInputStream(Json.write(PlanFile.of(closed, catalogues.store())));
- }
+    public InputStream planFileOf(Day closed) throws IOException {
+        return new ByteArrayInputStream(Json.write(PlanFile.of(closed, catalogues.store())));
+    }
 
- public BackupCipher cipher() {
+    public BackupCipher cipher() {
         return cipher;
     }
 
@@ -163,9 +163,14 @@ public final class SealedBackups implements DayBackups {
             }
             Part part = parse(file);
             if (part.shard() == PLAN && upload.shardsInStore()) {
-                restoreFromStore(upload.caller().name(), openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()));
+                restoreFromStore(
+                        upload.caller().name(),
+                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()));
             } else if (part.shard() == PLAN) {
-                restorePlan(upload.caller().name(), openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()), this::shardsAreIn);
+                restorePlan(
+                        upload.caller().name(),
+                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()),
+                        this::shardsAreIn);
             } else {
                 View view = await(controller.freshView());
                 closedDay(part, view);

@@ -55,8 +55,9 @@ final class Copies implements AutoCloseable {
             Journal journal,
             String self,
             KeyHasher hasher,
-            ShardCopy.KnownKeySource knownKeys, PriceTables priceTables) {
- this.priceTables = priceTables;
+            ShardCopy.KnownKeySource knownKeys,
+            PriceTables priceTables) {
+        this.priceTables = priceTables;
         this.knownKeys = knownKeys;
         this.env = env;
         restoring = new Semaphore(env.processors());
@@ -98,7 +99,14 @@ final class Copies implements AutoCloseable {
                         shard,
                         new ShardCopy(
                                 new ShardStore(
-                                        shard, directory(shard), hasher, pages, journal, openArchives, restoring, priceTables),
+                                        shard,
+                                        directory(shard),
+                                        hasher,
+                                        pages,
+                                        journal,
+                                        openArchives,
+                                        restoring,
+                                        priceTables),
                                 knownKeys));
             }
         }

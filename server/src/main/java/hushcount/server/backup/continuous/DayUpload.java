@@ -1,18 +1,15 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.server.backup.SealedBackups;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
-import hushcount.server.control.orders.ClosedDay;
+import hushcount.server.backup.SealedBackups;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.server.store.BackupCipher;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,10 +69,8 @@ final class DayUpload {
                         .collect(Collectors.toMap(StoredFile::shard, file -> file)));
         // Sealed under the name that it has in any backup, so that it is restored in the same way.
         ByteArrayOutputStream plan = new ByteArrayOutputStream();
-        backups.cipher().seal(
-                Minutes.formatDay(day.number()) + ".plan",
-                backups.planFileOf(day.closedWith(release)),
-                plan);
+        backups.cipher()
+                .seal(Minutes.formatDay(day.number()) + ".plan", backups.planFileOf(day.closedWith(release)), plan);
         round.bucket().put(next.planName(), plan.toByteArray());
         if (!day.closed()) {
             for (Checkpoint old : earlier) {

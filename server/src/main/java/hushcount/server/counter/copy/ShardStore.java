@@ -84,7 +84,9 @@ public final class ShardStore implements AutoCloseable {
             Pages pages,
             Journal journal,
             OpenArchives openArchives,
-            Semaphore restoring, PriceTables priceTables) throws IOException {
+            Semaphore restoring,
+            PriceTables priceTables)
+            throws IOException {
         this.priceTables = priceTables;
         this.restoring = restoring;
         this.shard = shard;
