@@ -66,7 +66,7 @@ public record Caps(
                 points == null && perHour == null ? new SelfSetting(perKey, null, null, false) : null);
     }
 
-    static int maxPerKey(Repeats repeats) {
+    public static int maxPerKey(Repeats repeats) {
         return switch (repeats) {
             case SQUARED -> MAX_PER_KEY;
             case SPACED -> MAX_PER_KEY_SPACED;

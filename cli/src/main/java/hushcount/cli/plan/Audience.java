@@ -16,8 +16,10 @@ record Audience(Population sample, long listeners, String origin) {
     }
 
     static Audience generated(Model model, int sampleEvents) {
-        Shape shape = model.shape();
-        Population all = new GeneratedPopulation(model);
+        return generated(new GeneratedPopulation(model), model.shape(), sampleEvents);
+    }
+
+    static Audience generated(Population all, Shape shape, int sampleEvents) {
         int size = Math.clamp((long) (sampleEvents / shape.eventsPerListener()), 1, shape.listeners());
         return new Audience(new EvenlySpread(all, size), shape.listeners(), "simulated listeners");
     }

@@ -25,12 +25,17 @@ import org.jspecify.annotations.Nullable;
 final class EventSample implements Destination {
     // An event is one long for each key index. From the top: its minute of the day, its key's hash, its group.
     private static final int KEY_BITS = 52;
-    private static final int GROUP_MASK = 0xFF;
+    static final int GROUP_MASK = 0xFF;
 
-    /** By key index, the positions of its fields in a row. */
-    private final int[][] keyFields;
+    /** Gives a row's keys, from {@link #keyOf}. */
+    interface Keys {
+        long[] of(Row row);
+    }
 
-    private final int[] groupFields;
+    private final Keys keys;
+    /** The keys of one event. */
+    private final int width;
+
     private final int mostEvents;
     private final Refusals refusals;
     private final Map<ListenerDay, Events> kept = new HashMap<>();
@@ -51,16 +56,35 @@ final class EventSample implements Destination {
     /** The rows hold {@link Parameters#fields}. */
     EventSample(Parameters parameters, int mostEvents, Refusals refusals) {
         List<String> fields = parameters.fields();
-        keyFields = parameters.keys().stream()
+        int[][] keyFields = parameters.keys().stream()
                 .map(key -> key.fields().stream()
                         .filter(fields::contains)
                         .mapToInt(fields::indexOf)
                         .toArray())
                 .toArray(int[][]::new);
-        groupFields =
+        int[] groupFields =
                 parameters.estimation().by().stream().mapToInt(fields::indexOf).toArray();
         this.mostEvents = mostEvents;
         this.refusals = refusals;
+        width = keyFields.length;
+        keys = row -> {
+            int group = group(hash(row, groupFields));
+            long[] ofRow = new long[keyFields.length];
+            Arrays.setAll(ofRow, keyIndex -> keyOf(hash(row, keyFields[keyIndex]), group));
+            return ofRow;
+        };
+    }
+
+    /** Each of a row's keys, of which there may be none, becomes an event of its own. */
+    EventSample(Keys keys, int mostEvents, Refusals refusals) {
+        this.keys = keys;
+        this.mostEvents = mostEvents;
+        this.refusals = refusals;
+        width = 1;
+    }
+
+    static long keyOf(long hash, int group) {
+        return (hash >>> (Long.SIZE - KEY_BITS) & ~GROUP_MASK) | group;
     }
 
     @Override
@@ -78,16 +102,16 @@ final class EventSample implements Destination {
             return;
         }
         Events day = kept.computeIfAbsent(new ListenerDay(listener, Minutes.day(minute)), _ -> new Events());
-        int at = day.size++ * keyFields.length;
-        if (at == day.events.length) {
-            day.events = Arrays.copyOf(day.events, Math.max(4 * keyFields.length, 2 * at));
+        long[] ofRow = keys.of(row);
+        int at = day.size * width;
+        if (at + ofRow.length > day.events.length) {
+            day.events = Arrays.copyOf(day.events, 2 * (at + ofRow.length));
         }
-        int group = group(row);
-        for (int[] fields : keyFields) {
-            long key = hash(row, fields) >>> (Long.SIZE - KEY_BITS) & ~GROUP_MASK;
-            day.events[at++] = (long) Minutes.ofDay(minute) << KEY_BITS | key | group;
+        for (long key : ofRow) {
+            day.events[at++] = (long) Minutes.ofDay(minute) << KEY_BITS | key;
         }
-        keptEvents++;
+        day.size += ofRow.length / width;
+        keptEvents += ofRow.length / width;
         while (keptEvents > mostEvents) {
             halvings++;
             kept.keySet().removeIf(each -> !isKept(each.listener));
@@ -132,9 +156,7 @@ final class EventSample implements Destination {
                         Minutes.formatDay(busiest.getKey()),
                         eventsByDay.size() > 1 ? ", the busiest of " + eventsByDay.size() + " days in the input" : "");
         return new Audience(
-                new Recorded(days, keyFields.length, 0, groups.size()),
-                listeners == null ? inInput : listeners,
-                origin);
+                new Recorded(days, width, 0, groups.size()), listeners == null ? inInput : listeners, origin);
     }
 
     private boolean isKept(long listener) {
@@ -142,7 +164,6 @@ final class EventSample implements Destination {
     }
 
     private long[] inOrder(Events day) {
-        int width = keyFields.length;
         return IntStream.range(0, day.size)
                 .boxed()
                 .sorted(Comparator.comparingLong(event -> day.events[event * width]))
@@ -150,8 +171,7 @@ final class EventSample implements Destination {
                 .toArray();
     }
 
-    private int group(Row row) {
-        long group = hash(row, groupFields);
+    private int group(long group) {
         if (groups.size() <= GROUP_MASK) {
             groups.putIfAbsent(group, groups.size());
         }

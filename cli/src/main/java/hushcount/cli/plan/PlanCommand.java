@@ -13,6 +13,7 @@ import hushcount.cli.send.SendCommand;
 import hushcount.cli.send.Totals;
 import hushcount.cli.setup.CreationOptions;
 import hushcount.formats.Json;
+import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
 import hushcount.server.settings.Settings;
@@ -115,6 +116,12 @@ public final class PlanCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the figures as JSON.")
     boolean json;
 
+    @CommandLine.ArgGroup(
+            exclusive = false,
+            heading = "%nTo get shares and caps for hourly and daily rollups instead:%n")
+    @Nullable
+    QuestionOptions asked;
+
     @Mixin
     CostOptions machines = new CostOptions();
 
@@ -136,15 +143,50 @@ public final class PlanCommand implements Callable<Integer> {
         machines.check();
         requireNoInput(out);
         requireNoInput(writeConfig);
-        Audience audience = files.isEmpty() ? Audience.generated(describedShape(), (int) sampleEvents) : read(given);
+        if (asked != null) {
+            answer(asked, given, settings);
+            return invalid > 0 ? SendCommand.SOME_INVALID : 0;
+        }
+        Audience audience = files.isEmpty()
+                ? Audience.generated(describedShape(), (int) sampleEvents)
+                : read(given, new EventSample(given, (int) sampleEvents, new RefusalSamples("")));
         AtomicReference<Double> done = new AtomicReference<>(0.0);
         Report report;
         try (Progress _ = new Progress(() -> Progress.bar(requireNonNullElse(done.get(), 0.0)) + "  trying caps")) {
             report = Report.of(Advice.search(audience, given, done::set), settings, machines, !files.isEmpty());
         }
         print(report);
+        String recommended = save(report.advice().recommended().forecast().parameters(), settings);
+        if (out != null) {
+            Files.writeString(out, new Page(report, recommended).html());
+        }
+        return invalid > 0 ? SendCommand.SOME_INVALID : 0;
+    }
+
+    private void answer(QuestionOptions options, Parameters given, Settings settings) throws IOException {
+        if (out != null) {
+            throw Failure.misuse("--ask draws no plots, and takes no --out");
+        }
+        Audience audience;
+        if (files.isEmpty()) {
+            Shape habits = describedShape();
+            audience = Audience.generated(
+                    new GeneratedRollups(new Model(habits, 1), options.keysIn(given)), habits, (int) sampleEvents);
+        } else {
+            audience = read(given, new EventSample(options.ofRows(given), (int) sampleEvents, new RefusalSamples("")));
+        }
+        ProposalReport report = new ProposalReport(Proposal.search(audience, given, options.questions), audience);
+        System.out.println(json ? Json.MAPPER.writeValueAsString(report.json()) : report.text());
+        if (!files.isEmpty()) {
+            (json ? System.err : System.out).println(Report.NOT_PRIVATE);
+        }
+        save(report.proposal().parameters(), settings);
+    }
+
+    /** Returns the settings with these parameters, and writes them if that was asked for. */
+    private String save(Parameters parameters, Settings settings) throws IOException {
         String recommended = SettingsToml.format(new Settings(
-                report.advice().recommended().forecast().parameters(),
+                parameters,
                 settings.lateness(),
                 settings.earliness(),
                 settings.retentionDays(),
@@ -153,10 +195,7 @@ public final class PlanCommand implements Callable<Integer> {
         if (writeConfig != null) {
             Files.writeString(writeConfig, recommended);
         }
-        if (out != null) {
-            Files.writeString(out, new Page(report, recommended).html());
-        }
-        return invalid > 0 ? SendCommand.SOME_INVALID : 0;
+        return recommended;
     }
 
     private void print(Report report) {
@@ -206,13 +245,12 @@ public final class PlanCommand implements Callable<Integer> {
                 .withRegions(requireNonNullElse(regions, base.regions()));
     }
 
-    private Audience read(Parameters given) {
+    private Audience read(Parameters given, EventSample sample) {
         if (shape != null || eventsPerListener != null || regions != null) {
             throw Failure.misuse("--shape, --events-per-listener and --regions describe traffic in place of a file");
         }
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
-        EventSample sample = new EventSample(given, (int) sampleEvents, new RefusalSamples(""));
         try (Progress _ = new Progress(() -> Totals.grouped(sample.read()) + " records read")) {
             RowRules rules = RowRules.fixed(layout, given.fields(), false);
             sources.forEach(source -> source.sendTo(sample, rules));
