@@ -5,7 +5,10 @@ import hushcount.env.Urgency;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** The threads that a node's shards share for judging, and for the reads that judging waits for. */
 final class JudgingThreads implements AutoCloseable {
@@ -14,6 +17,12 @@ final class JudgingThreads implements AutoCloseable {
 
     /** The entries that wait for any shard's judge, all of which are in the heap. */
     final AtomicLong queuedBytes = new AtomicLong();
+
+    /** The openings that no events wait for, queued or under way. Each keeps its shard's later effects in the heap. */
+    final AtomicInteger spareOpeningCount = new AtomicInteger();
+
+    /** Held for a step of any shard's file upkeep, so that the node needs the memory for only one checkpoint. */
+    final Lock upkeepTurn = new ReentrantLock(true);
 
     private final ExecutorService judges;
     private final ExecutorService lookUps;
@@ -25,7 +34,8 @@ final class JudgingThreads implements AutoCloseable {
         int judging = Math.max(2, env.processors());
         judges = env.pool("ledger-judge", Urgency.VERDICT, judging);
         lookUps = env.pool("ledger-look-up", Urgency.VERDICT, LOOK_UP_THREADS);
-        awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, judging);
+        // An opening waits for the disk about as long as it computes.
+        awaitedOpenings = env.pool("ledger-open", Urgency.VERDICT, 2 * judging);
         spareOpenings = env.pool("ledger-warm", Urgency.BULK, 1);
     }
 

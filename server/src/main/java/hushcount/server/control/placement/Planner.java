@@ -49,8 +49,10 @@ public final class Planner {
      */
     private final double allLeadBytes;
 
+    private final double allSizes;
     private int nextLedgerId;
     private int splitting;
+    private final Set<String> leadersOfSplits = new HashSet<>();
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
@@ -60,6 +62,9 @@ public final class Planner {
                 .mapToDouble(shard -> nodeReports.leadBytes(shard) / shard.share())
                 .min()
                 .orElse(0);
+        this.allSizes = pool.forShards().stream()
+                .mapToDouble(node -> pool.sizes().of(node.id()))
+                .sum();
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -151,6 +156,7 @@ public final class Planner {
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
                 splitting++;
+                leadersOfSplits.add(shard.placement().target().getFirst());
                 pool.forecast()
                         .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
@@ -166,6 +172,12 @@ public final class Planner {
         LeadPlanner leads = new LeadPlanner(shards, nodeReports, pool);
         shards.replaceAll(shard -> mayRelieve(shard) ? leads.relieve(shard) : shard);
         shards.replaceAll(shard -> healthy(shard) ? leads.balance(shard) : shard);
+        leads.passAlong(shards, this::healthy);
+        // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
+        boolean isCalm =
+                pool.usable().size() == state.topology().roster().nodes().size();
+        new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
+                .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
         return List.copyOf(shards);
     }
 
@@ -249,6 +261,8 @@ public final class Planner {
         // The halves share their files, and need room for their own until both have rewritten them.
         if (!(isTooWide(shard) || isTooLarge(shard))
                 || splitting >= MOST_SPLITS
+                // The child's events wait while its leader opens it from the files.
+                || (isSlowToOpen(shard) && leadersOfSplits.contains(members.getFirst()))
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.needed()))) {
@@ -256,6 +270,7 @@ public final class Planner {
         }
         splitting++;
         pool.forecast().promise(members, cargo.needed().times(0.5));
+        leadersOfSplits.add(members.getFirst());
         return shard.splittingOff(nextLedgerId++);
     }
 
@@ -265,17 +280,29 @@ public final class Planner {
 
     /** Shards never merge, so one of a cluster that is far too small for its day is not cut up without end. */
     private boolean isTooLarge(LedgerShard shard) {
-        double bytes = shard.share() * allLeadBytes;
-        return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE
-                && shard.placement().members().stream()
-                        .flatMap(node -> nodeReports.report(node).stream())
-                        .anyMatch(report ->
-                                bytes > new MemoryShares(report.memory().shareBytes()).largestLead());
+        return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE && exceedsLargestLeadTimes(1, shard);
     }
 
-    /** How many nodes' even shares of the listeners a shard owns. */
+    /** True of every half of a shard that was too large. */
+    private boolean isSlowToOpen(LedgerShard shard) {
+        return exceedsLargestLeadTimes(0.25, shard);
+    }
+
+    private boolean exceedsLargestLeadTimes(double factor, LedgerShard shard) {
+        return shard.placement().members().stream()
+                .flatMap(node -> nodeReports.report(node).stream())
+                .anyMatch(report -> shard.share() * allLeadBytes
+                        > factor * new MemoryShares(report.memory().shareBytes()).largestLead());
+    }
+
+    /** How many times the even share of its smallest node a shard owns of the listeners. */
     private double evenSharesOf(LedgerShard shard) {
-        return shard.share() * pool.forShards().size();
+        return shard.share()
+                * allSizes
+                / shard.placement().members().stream()
+                        .mapToDouble(pool.sizes()::of)
+                        .min()
+                        .orElse(1);
     }
 
     private double widestShare() {
