@@ -1,5 +1,14 @@
 package hushcount.cli.e2e;
 
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import hushcount.formats.Json;
+import hushcount.fixtures.Eventually;
+import java.util.concurrent.atomic.AtomicReference;
+
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -139,8 +148,20 @@ class LargeReadIT {
         assertThat(analyst.read("/v1/counts?label=L&region=US").status()).isEqualTo(413);
     }
 
+    /** Without the commands' limit of two minutes for an answer, which a slow machine would pass. */
     private static JsonNode sum(Map<String, ?> body) {
-        return analyst.query("/v1/counts", body).require().required("sum");
+        HttpRequest request = HttpRequest.newBuilder(cluster.urls().getFirst().resolve("/v1/counts"))
+                .header("Authorization", "Bearer " + cluster.token(Role.ANALYST))
+                .POST(BodyPublishers.ofByteArray(Json.write(body))).build();
+        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            AtomicReference<HttpResponse<String>> answer = new AtomicReference<>();
+            Eventually.await("the node to take the read", Cli.PATIENCE, () -> {
+                answer.set(http.sendAsync(request, BodyHandlers.ofString()).join());
+                return !List.of(429, 503).contains(answer.get().statusCode());
+            });
+            assertThat(answer.get().statusCode()).as(answer.get()::body).isEqualTo(200);
+            return Json.MAPPER.readTree(answer.get().body()).required("sum");
+        }
     }
 
     private static List<Map<String, String>> keys(int count, IntFunction<String> track, IntFunction<String> region) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProposalTest {
     private static final Parameters GIVEN = SettingsToml.parse("""
             rollups = [
-              { key = ["artist"], from_catalogue = true, where = { type = "play" }, publish = "daily", share = 0.1, points = 16, per_key = 4 },
+              { key = ["artist"], from_catalogue = true, where = { type = "play" }, publish = "daily", share = 0.1, points = 32, per_key = 4 },
               { key = ["label"], from_catalogue = true, publish = "daily", share = 0.1, points = 25, per_key = 5 },
             ]
             """).privacy();
@@ -64,7 +64,8 @@ class ProposalTest {
         Proposal proposal = ask("artist:8k:4d:1%");
 
         RollupForecast artist = proposal.proposed().getFirst();
-        assertThat(List.of(artist.points(), artist.perKey())).containsExactly(64, 8);
+        // Eight plays cost 64 points for each of the two artists, and proposals have two digits.
+        assertThat(List.of(artist.points(), artist.perKey())).containsExactly(130, 8);
         assertThat(artist.answers()).isTrue();
         assertThat(artist.withShare(artist.rollup().share() - 0.001).answers()).isFalse();
         assertThat(artist.noise())
