@@ -10,6 +10,7 @@ import hushcount.privacy.Parameters;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.counter.CounterService;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.DeltaFeed;
@@ -83,6 +84,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                 copier,
                 DiskGuard.none(),
                 _ -> Optional.empty(),
+                Journal.USUAL_LEAST_BYTES,
                 metrics);
     }
 
