@@ -541,3 +541,10 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `LeadPlannerTest.theSurvivorsShare…` | One survivor now loses memory after the death. The helper's unusable memory is a 32nd, not an eighth. | Successors share the leads evenly, so the death alone makes nobody short, which it now also asserts. |
 | `SlotMemoryTest.leadersThatDoNotFit…` | The last leader bears the shortage, where all shared it | [The design changed](successors.md). |
 | `LedgerMachineTest.followersStayWarm…` | It watches the second node instead of the third, and demands that the third is cold | The same |
+
+## Sign-on and large reads
+
+| Test | Change | Why |
+|---|---|---|
+| `LargeReadIT.sum` | It waits for the answer, where it gave up after two minutes. | It tests the heap, and failed on a machine at a load of 150. The read builds 200,000 estimators, which is slow and has not been made faster. |
+| The dashboard's `browser.js` | Console lines on a sign-on provider's own pages fail no test. | Keycloak's fonts cause a browser's notice. |
