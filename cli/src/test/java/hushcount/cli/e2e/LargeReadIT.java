@@ -1,32 +1,33 @@
 package hushcount.cli.e2e;
 
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
-import hushcount.formats.Json;
-import hushcount.fixtures.Eventually;
-import java.util.concurrent.atomic.AtomicReference;
-
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import java.time.Duration;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
+import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.io.Writer;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -152,15 +153,18 @@ class LargeReadIT {
     private static JsonNode sum(Map<String, ?> body) {
         HttpRequest request = HttpRequest.newBuilder(cluster.urls().getFirst().resolve("/v1/counts"))
                 .header("Authorization", "Bearer " + cluster.token(Role.ANALYST))
-                .POST(BodyPublishers.ofByteArray(Json.write(body))).build();
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            AtomicReference<HttpResponse<String>> answer = new AtomicReference<>();
-            Eventually.await("the node to take the read", Cli.PATIENCE, () -> {
-                answer.set(http.sendAsync(request, BodyHandlers.ofString()).join());
-                return !List.of(429, 503).contains(answer.get().statusCode());
-            });
-            assertThat(answer.get().statusCode()).as(answer.get()::body).isEqualTo(200);
-            return Json.MAPPER.readTree(answer.get().body()).required("sum");
+                .POST(BodyPublishers.ofByteArray(Json.write(body)))
+                .build();
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            Deadline admitted = Deadline.after(Duration.ofSeconds(15));
+            HttpResponse<String> answer = http.sendAsync(request, BodyHandlers.ofString()).join();
+            while (List.of(429, 503).contains(answer.statusCode()) && !admitted.passed()) {
+                Deadline.sleep(Duration.ofSeconds(1));
+                answer = http.sendAsync(request, BodyHandlers.ofString()).join();
+            }
+            assertThat(answer.statusCode()).as(answer::body).isEqualTo(200);
+            return Json.MAPPER.readTree(answer.body()).required("sum");
         }
     }
 
