@@ -9,11 +9,13 @@ import java.util.Arrays;
 public final class PlayHistory {
     private int[] minutes = new int[16];
     private int size;
+    /** Plays of the day's last minute, beside those in the array. */
+    private int atDayEnd;
+
     private int latestMinute;
 
     public void clear() {
-        size = 0;
-        latestMinute = 0;
+        size = 0; atDayEnd = 0; latestMinute = 0;
     }
 
     /** Adds one play. The order does not matter. */
@@ -32,12 +34,31 @@ public final class PlayHistory {
         latestMinute = Math.max(latestMinute, minute);
     }
 
+    /** Adds any number of plays in one minute. In the day's last minute, which stands for an unknown time, many cost no more than one. */
+    public void addSeveral(int minute, int plays) {
+        if (minute == Tree.MINUTES - 1) {
+            atDayEnd += plays;
+            latestMinute = minute;
+        } else {
+            addOneOrTwo(minute, Math.min(2, plays));
+            if (plays > 2) {
+                addSeveralSlowly(minute, plays - 2);
+            }
+        }
+    }
+
+    private void addSeveralSlowly(int minute, int plays) {
+        for (int play = 0; play < plays; play++) {
+            add(minute);
+        }
+    }
+
     public int plays() {
-        return size;
+        return size + atDayEnd;
     }
 
     public int minute(int play) {
-        return minutes[play];
+        return play < size ? minutes[play] : Tree.MINUTES - 1;
     }
 
     /** 0 if there are no plays. */
@@ -50,7 +71,7 @@ public final class PlayHistory {
         for (int play = 0; play < size; play++) {
             minutes[play] = coarsened(minutes[play], reference);
         }
-        latestMinute = size == 0 ? 0 : coarsened(latestMinute, reference);
+        latestMinute = plays() == 0 ? 0 : coarsened(latestMinute, reference);
     }
 
     /**

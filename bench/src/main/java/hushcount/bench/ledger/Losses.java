@@ -1,5 +1,6 @@
 package hushcount.bench.ledger;
 
+import hushcount.server.ledger.slot.Effects;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.slot.EffectLayout;
@@ -9,7 +10,7 @@ import java.util.stream.IntStream;
 /** Compares a sample of listeners' counted events with those that whole keys and minutes would count. */
 final class Losses {
     private final ExactLedger exact;
-    private final EffectLayout layout;
+    
     private final int sample;
 
     // By key index.
@@ -19,7 +20,7 @@ final class Losses {
     /** @param sample one listener in so many is compared */
     Losses(Calibration calibration, int sample) {
         this.exact = new ExactLedger(calibration);
-        this.layout = EffectLayout.of(calibration);
+        EffectLayout layout = EffectLayout.of(calibration);
         this.sample = sample;
         this.wanted = new long[layout.keys()];
         this.counted = new long[layout.keys()];
@@ -34,9 +35,10 @@ final class Losses {
     /** A generated listener's tag is its number. */
     void read(byte[] entry) {
         for (JudgedEntry.DayPart part : JudgedEntry.decode(entry).days()) {
-            for (int effect = 0; effect < part.effects().count(); effect++) {
-                if (part.effects().listenerTag(effect) % sample == 0) {
-                    add(layout.countedKeys(part.effects(), effect), counted);
+            Effects effects = part.effects();
+for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+                if (effects.listenerTag(effect) % sample == 0) {
+                    add(effects.countedKeys(effect), counted);
                 }
             }
         }

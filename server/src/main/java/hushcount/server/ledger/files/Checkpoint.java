@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.Repacker;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -20,8 +21,9 @@ final class Checkpoint {
     /** Cutting a slot or resizing its filter reads all its ids. Each leaves room for so much growth, if the day is long enough. */
     private static final double MOST_GROWTH = 4;
 
-    /** About what a light listener's effects shrink by in an image. A heavy one's shrink more. */
-    private static final int TAIL_BYTES_AN_IMAGE_BYTE = 4;
+    // About what effects shrink by in an image.
+    private static final int SHRINKING_UNDER_SMALL_CAPS = 2;
+    private static final int SHRINKING_UNDER_LARGE_CAPS = 6;
 
     private final DayView view;
     private final SlotFiles before;
@@ -36,19 +38,16 @@ final class Checkpoint {
 
     /** Returns the slot's successors: one, or several if it has outgrown the limit. */
     List<SlotFiles> run() throws IOException {
-        try (Slot slot = view.readImage(before, before.range(), tailEffects())) {
-            FreshIds fresh = replayRuns(slot);
-            byte[] freshGroups = fresh.grouped();
+        try (Repacker slot = view.repackerOf(before, before.range(), List.of())) {
             List<SlotFiles> made = new ArrayList<>();
-            Pace pace = before.pace()
-                    .followedBy(
-                            fresh.pace(),
-                            fresh.size() / (fresh.size() + idsIn(before.idFiles(), before.range()) + 1.0));
+            var ofTail = new Pace(slot.lastMinute(), slot.meanMinute());
+            Pace pace = before.pace().followedBy(ofTail, slot.effects() / (idsIn(slot, before.range()) + 1.0));
             double growth = Math.min(MOST_GROWTH, 1 + pace.stillToCome());
             for (HashRange part : partsOf(slot, growth)) {
-                List<IdFile> idFiles = fileIds(part, freshGroups, Ranges.share(fresh.size(), part, before.range()));
-                var image = new SlotFiles.Image(writeImage(slot, part, idFiles, growth), part, pace);
-                made.add(new SlotFiles(part, image, idFiles, view.layout().nextRun(), 0, before.generation() + 1));
+                long freshIds = Ranges.share(slot.effects(), part, before.range());
+                var fresh = new FreshIds(freshIds);
+                var image = new SlotFiles.Image(writeImage(slot, part, fresh, growth), part, pace);
+                made.add(new SlotFiles(part, image, fileIds(part, fresh.window(), freshIds), view.layout().nextRun(), 0, before.generation() + 1));
             }
             return made;
         }
@@ -59,37 +58,26 @@ final class Checkpoint {
         return written;
     }
 
-    private long tailEffects() {
-        return before.tailBytes() / view.layout().effectBytes();
-    }
 
-    private FreshIds replayRuns(Slot slot) throws IOException {
-        slot.expectShortLife();
-        var fresh = new FreshIds(slot, Math.toIntExact(tailEffects()));
-        for (Run run : view.layout().runsFrom(before.firstRun())) {
-            for (Run.Section section : run.sectionsOf(before.range())) {
-                run.read(view.folder(), section, view.layout().effectBytes(), false, fresh::replay);
-            }
-        }
-        return fresh;
-    }
+
+
 
     /** A slot whose filter must be refilled anyway is cut now if it would outgrow the limit before the next time. */
-    private List<HashRange> partsOf(Slot slot, double growth) {
+    private List<HashRange> partsOf(Repacker slot, double growth) {
         boolean refills = imageBytes() > limits.slotBytes() || !keepsFilter(slot, before.range(), growth);
         double bytes = refills ? imageBytes() * growth : 0;
         HashRange range = before.range();
         int parts = 1;
         // A listener cannot be divided, and neither can a range of one hash.
         while (bytes / parts > (double) limits.slotBytes()
-                && 2 * parts <= slot.listeners()
+                && 2 * parts <= slot.fewestListeners()
                 && Long.compareUnsigned(2L * parts - 1, range.last() - range.first()) <= 0) {
             parts *= 2;
         }
         return range.split(parts);
     }
 
-    private List<IdFile> fileIds(HashRange part, byte[] freshGroups, long freshIds) throws IOException {
+    private List<IdFile> fileIds(HashRange part, Window freshGroups, long freshIds) throws IOException {
         List<IdFile> files = before.idFiles();
         int kept = files.size();
         for (long ids = freshIds; kept > 0 && files.get(kept - 1).idsOf(part) <= MERGE_RATIO * ids; kept--) {
@@ -102,16 +90,13 @@ final class Checkpoint {
         return List.copyOf(after);
     }
 
-    private StoredFile writeImage(Slot slot, HashRange part, List<IdFile> idFiles, double growth) throws IOException {
-        long capacity = idCapacityFor(slot, part, idFiles, growth);
-        try (Slot packed = slot.repack(part, capacity)) {
-            if (capacity != slot.idCapacity()) {
-                FilterRefill.fill(packed, view.folder(), idFiles);
-            }
-            try (BlockWriter writer = view.folder().write(StoredFile.Kind.IMAGE)) {
-                writer.write(packed.image());
-                written.add(writer.finish(new byte[0]));
-            }
+    private StoredFile writeImage(Repacker slot, HashRange part, FreshIds fresh, double growth) throws IOException {
+        if (!keepsFilter(slot, part, growth)) {
+            refillFilter(slot, part, growth);
+        }
+        try (BlockWriter writer = view.folder().write(StoredFile.Kind.IMAGE)) {
+            slot.write(part, writer::write, fresh);
+            written.add(writer.finish(new byte[0]));
         }
         return written.getLast();
     }
@@ -120,20 +105,19 @@ final class Checkpoint {
      * Resizing the filter reads all the slot's ids, so it is kept while it has room. A new one has room to
      * grow, but not beyond what the day's pace so far predicts for midnight, which is when memory is shortest.
      */
-    private long idCapacityFor(Slot slot, HashRange part, List<IdFile> idFiles, double growth) {
-        if (keepsFilter(slot, part, growth)) {
-            return slot.idCapacity();
+    private void refillFilter(Repacker slot, HashRange part, double growth) throws IOException {
+        long ids = idsIn(slot, part);
+        slot.beginFilter(Math.max(ids + comingIds(part), (long) (ids * growth)));
+        for (IdFile file : before.idFiles()) {
+            file.visitAll(view.folder(), part, (listenerHash, _, id, _) -> slot.rememberId(listenerHash, id));
         }
-        long ids = idsIn(idFiles, part);
-        return Math.max(ids + comingIds(part), (long) (ids * growth));
     }
 
     /** A filter makes nearly all its mistakes in its last third, so one that cannot last the day is replaced before that. */
-    private boolean keepsFilter(Slot slot, HashRange part, double growth) {
+    private boolean keepsFilter(Repacker slot, HashRange part, double growth) {
         boolean holdsOthers = !part.equals(before.range())
                 || (before.image() != null && !before.image().range().equals(part));
-        long ids = idsIn(before.idFiles(), part) + tailEffects();
-        long spare = (long) (ids * Math.min(1, growth - 1) / 2);
+        long spare = (long) (idsIn(slot, part) * Math.min(1, growth - 1) / 2);
         return !holdsOthers && slot.hasRoomForIds(Math.max(comingIds(part), spare));
     }
 
@@ -141,12 +125,13 @@ final class Checkpoint {
         return view.layout().longestTail(part, Ranges.share(imageBytes(), part, before.range()), limits);
     }
 
-    private static long idsIn(List<IdFile> idFiles, HashRange part) {
-        return idFiles.stream().mapToLong(file -> file.idsOf(part)).sum();
+    /** In its id files and its tail together. */
+    private long idsIn(Repacker slot, HashRange part) {
+        return before.idFiles().stream().mapToLong(file -> file.idsOf(part)).sum() + Ranges.share(slot.effects(), part, before.range());
     }
 
     /** An estimate for the new images together. */
     private long imageBytes() {
-        return before.imageBytes() + before.tailBytes() / TAIL_BYTES_AN_IMAGE_BYTE;
+        return before.imageBytes() + before.tailBytes() / (view.layout().calibration().hasLargeCaps() ? SHRINKING_UNDER_LARGE_CAPS : SHRINKING_UNDER_SMALL_CAPS);
     }
 }

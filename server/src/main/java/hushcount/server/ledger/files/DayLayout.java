@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.privacy.Calibration;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  * @param firstRun the number of the first of the runs, which are numbered in order
  * @param slots in the order of their ranges, which tile the shard's
  */
-record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<Run> runs, List<SlotFiles> slots) {
+record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<SlotFiles> slots) {
     // The tails' bytes over the images'. Longer tails make for fewer checkpoints, but take memory, disk, and time to
     // open.
     private static final double TAIL_SHARE_UNDER_SMALL_CAPS = 1.5;
@@ -36,14 +37,16 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
         firstRun = needed;
     }
 
-    static DayLayout empty(Calibration calibration, int effectBytes, HashRange range) {
+    static DayLayout empty(Calibration calibration,  HashRange range) {
         return new DayLayout(
-                calibration, effectBytes, 0, List.of(), List.of(new SlotFiles(range, null, List.of(), 0, 0, 0)));
+                calibration,  0, List.of(), List.of(new SlotFiles(range, null, List.of(), 0, 0, 0)));
     }
 
     long nextRun() {
         return firstRun + runs.size();
     }
+
+    int usualEffectBytes() { return EffectLayout.of(calibration).usualSize(); }
 
     List<Run> runsFrom(long number) {
         return runs.subList((int) (number - firstRun), runs.size());
@@ -120,13 +123,13 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare())) / effectBytes;
+        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare())) / usualEffectBytes();
     }
 
     DayLayout withRun(Run run) {
         return new DayLayout(
                 calibration,
-                effectBytes,
+                
                 firstRun,
                 Stream.concat(runs.stream(), Stream.of(run)).toList(),
                 slots.stream().map(slot -> slot.withRun(run, nextRun())).toList());
@@ -142,15 +145,15 @@ record DayLayout(Calibration calibration, int effectBytes, long firstRun, List<R
                             ? List.of(slot)
                             : successors.stream().map(this::withLaterRuns).toList());
         }
-        return new DayLayout(calibration, effectBytes, firstRun, runs, List.copyOf(next));
+        return new DayLayout(calibration,  firstRun, runs, List.copyOf(next));
     }
 
     DayLayout with(Calibration risen) {
-        return new DayLayout(risen, effectBytes, firstRun, runs, slots);
+        return new DayLayout(risen,  firstRun, runs, slots);
     }
 
     DayLayout narrowedTo(HashRange part) {
-        return new DayLayout(calibration, effectBytes, firstRun, runs, within(part, slots));
+        return new DayLayout(calibration,  firstRun, runs, within(part, slots));
     }
 
     private SlotFiles withLaterRuns(SlotFiles made) {

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.ImageSource;
+import hushcount.server.ledger.slot.Repacker;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Slot;
@@ -26,29 +28,14 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         return slots;
     }
 
-    /** @param forJudging false leaves out all that only searches need */
-    Slot open(HashRange range, Limits limits, boolean forJudging) throws IOException {
-        SlotFiles files = layout.slots().stream()
-                .filter(slot -> Ranges.covers(slot.range(), range))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("no slot holds all of " + range));
-        long expectedIds = (files.tailBytes() + pendingBytesOf(files)) / layout.effectBytes()
-                + layout.longestTail(range, 0, limits);
-        Slot slot = readImage(files, range, expectedIds);
+    Slot open(HashRange range, Limits limits) throws IOException {
+        SlotFiles files = filesOf(range);
+        SlotFiles.Image image = files.image();
+        long expectedIds = (files.tailBytes() + pendingBytesOf(files)) / layout.usualEffectBytes() + layout.longestTail(range, 0, limits);
+        Slot slot = image == null ? Slot.empty(layout.calibration(), range, expectedIds)
+                : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image));
         try {
-            if (!forJudging) {
-                slot.ignoreIds();
-                slot.expectShortLife();
-            }
-            for (Run run : layout.runsFrom(files.firstRun())) {
-                for (Run.Section section : run.sectionsOf(range)) {
-                    run.read(folder, section, layout.effectBytes(), forJudging, slot::replay);
-                }
-            }
-            pendingOf(range).forEach(piece -> slot.replay(piece.effects));
-            if (forJudging) {
-                slot.makeSearchable();
-            }
+            readTail(files, range, pending, true, slot::replay);
             return slot;
         } catch (IOException | RuntimeException e) {
             slot.close();
@@ -56,22 +43,52 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         }
     }
 
-    /** @param expectedIds sizes the filter of a slot that has no image yet */
-    Slot readImage(SlotFiles files, HashRange range, long expectedIds) throws IOException {
-        SlotFiles.Image image = files.image();
-        if (image == null) {
-            return Slot.empty(layout.calibration(), range, expectedIds);
+    void audit(HashRange range) throws IOException {
+        try (Repacker repacker = repackerOf(filesOf(range), range, pending)) {
+            repacker.audit();
         }
-        Slot whole;
-        try (BlockReader reader = folder.read(image.file())) {
-            var _ = reader.readIndex();
-            whole = Slot.read(layout.calibration(), image.file().bodyBytes(), memory -> reader.read(0, memory));
+    }
+
+    /** One that has the slot's image and runs, and those pending effects. */
+    Repacker repackerOf(SlotFiles files, HashRange range, List<Piece> pieces) throws IOException {
+        long bytes = layout.runsFrom(files.firstRun()).stream().flatMap(run -> run.sectionsOf(range).stream()).mapToLong(section -> section.bytes).sum()
+                + overlapping(pieces, range).stream().mapToLong(piece -> piece.effects.length()).sum();
+        var repacker = new Repacker(layout.calibration(), range, bytes);
+        try {
+            SlotFiles.Image image = files.image();
+            if (image != null) {
+                repacker.readImage(image.file().bodyBytes(), sourceOf(image));
+            }
+            readTail(files, range, pieces, false, repacker::add);
+            return repacker;
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            repacker.close();
+            throw e;
         }
-        if (image.range().equals(range)) {
-            return whole;
+    }
+
+    private SlotFiles filesOf(HashRange range) {
+        return layout.slots().stream().filter(slot -> Ranges.covers(slot.range(), range)).findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no slot holds all of " + range));
+    }
+
+    private ImageSource sourceOf(SlotFiles.Image image) {
+        return memory -> {
+            try (BlockReader reader = folder.read(image.file())) {
+                var _ = reader.readIndex();
+                reader.read(0, memory);
+            }
+        };
+    }
+
+    private void readTail(SlotFiles files, HashRange range, List<Piece> pieces, boolean makesFilters, Run.Taker taker) throws IOException {
+        for (Run run : layout.runsFrom(files.firstRun())) {
+            for (Run.Section section : run.sectionsOf(range)) {
+                run.read(folder, section, makesFilters, taker);
+            }
         }
-        try (whole) {
-            return whole.repack(range, whole.idCapacity());
+        for (Piece piece : overlapping(pieces, range)) {
+            taker.take(piece.effects);
         }
     }
 
@@ -100,7 +117,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
 
     /** The newest first, since most resends are of recent events. */
     private void search(SlotFiles slot, IdSearch search) throws IOException {
-        for (Piece piece : pendingOf(slot.range()).reversed()) {
+        for (Piece piece : overlapping(pending, slot.range()).reversed()) {
             if (!search.isDone() && piece.mayHoldAnyOf(search)) {
                 search.scan(piece.effects);
             }
@@ -109,7 +126,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
             for (Run.Section section : run.sectionsOf(slot.range())) {
                 RunFilter filter = section.filter;
                 if (!search.isDone() && (filter == null || search.mayFindAnyIn(filter))) {
-                    run.read(folder, section, layout.effectBytes(), true, search::scan);
+                    run.read(folder, section, true, search::scan);
                 }
             }
         }
@@ -120,8 +137,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         }
     }
 
-    private List<Piece> pendingOf(HashRange range) {
-        return pending.stream()
+    private static List<Piece> overlapping(List<Piece> pieces, HashRange range) { return pieces.stream()
                 .filter(piece -> Ranges.overlap(piece.range, range))
                 .toList();
     }

@@ -29,10 +29,10 @@ final class IdFile {
     }
 
     /** Writes the range's part of the fresh groups and of the older files as one file. */
-    static IdFile merge(DayFolder folder, HashRange range, byte[] fresh, List<IdFile> older) throws IOException {
+    static IdFile merge(DayFolder folder, HashRange range, Window fresh, List<IdFile> older) throws IOException {
         List<BlockReader> readers = new ArrayList<>();
         try (BlockWriter writer = folder.write(StoredFile.Kind.IDS)) {
-            List<IdGroups> sources = new ArrayList<>(List.of(new IdGroups(new Window(fresh), range)));
+            List<IdGroups> sources = new ArrayList<>(List.of(new IdGroups(fresh, range)));
             for (IdFile source : older) {
                 readers.add(folder.read(source.file));
                 sources.add(source.groupsOf(range, readers.getLast()));

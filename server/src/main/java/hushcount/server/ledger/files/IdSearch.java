@@ -57,11 +57,11 @@ final class IdSearch {
     }
 
     void scan(Effects effects) {
-        for (int index = 0; index < effects.count(); index++) {
-            long hash = effects.listenerHash(index);
-            long id = effects.id(index);
+        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+            long hash = effects.listenerHash(effect);
+            long id = effects.id(effect);
             if (cells[cellOf(hash, id)] != 0) {
-                offer(hash, effects.listenerTag(index), id, effects.mark(index));
+                offer(hash, effects.listenerTag(effect), id, effects.mark(effect));
             }
         }
     }

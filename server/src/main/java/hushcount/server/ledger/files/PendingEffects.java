@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * so a {@link Piece} stays valid without a copy. Not thread-safe.
  */
 final class PendingEffects {
-    private static final int FIRST_BUFFER_EFFECTS = 16;
-    private static final int LARGEST_BUFFER_EFFECTS = 1024;
+    private static final int FIRST_BUFFER_BYTES = 512;
+    private static final int LARGEST_BUFFER_BYTES = 32 << 10;
     private static final byte[] NO_BUFFER = new byte[0];
 
     /** Consecutive effects of what was one slot when they came. Of two pieces that overlap, the earlier comes first. */
@@ -38,7 +39,7 @@ final class PendingEffects {
         boolean mayHoldAnyOf(IdSearch search) {
             RunFilter known = filter;
             if (known == null && closed) {
-                known = new RunFilter(effects.count());
+                known = new RunFilter(effects.mostCount());
                 known.add(effects);
                 filter = known;
             }
@@ -46,7 +47,7 @@ final class PendingEffects {
         }
     }
 
-    private final int effectBytes;
+    private final EffectLayout layout;
     private final List<Piece> closed = new ArrayList<>();
     private long piecesDropped;
     private long bytes;
@@ -58,8 +59,7 @@ final class PendingEffects {
     private byte[][] buffers = new byte[0][];
     private int[] filled = new int[0];
 
-    PendingEffects(int effectBytes, List<HashRange> slots) {
-        this.effectBytes = effectBytes;
+    PendingEffects(EffectLayout layout, List<HashRange> slots) { this.layout = layout;
         scatterBy(slots);
     }
 
@@ -80,15 +80,16 @@ final class PendingEffects {
     /** Adds all of them, or throws and adds none. */
     void append(Effects effects) {
         requireFitting(effects);
-        for (int index = 0, from = effects.offset(); index < effects.count(); index++, from += effectBytes) {
-            int slot = slotOf(effects.listenerHash(index));
-            if (filled[slot] == buffers[slot].length) {
+for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+            int slot = slotOf(effects.listenerHash(effect));
+            int length = effects.next(effect) - effect;
+            if (filled[slot] + length > buffers[slot].length) {
                 replaceBuffer(slot);
             }
-            System.arraycopy(effects.bytes(), from, buffers[slot], filled[slot], effectBytes);
-            filled[slot] += effectBytes;
+            effects.copy(effect, buffers[slot], filled[slot]);
+            filled[slot] += length;
         }
-        bytes += (long) effects.count() * effectBytes;
+        bytes += effects.length();
     }
 
     long bytes() {
@@ -120,19 +121,16 @@ final class PendingEffects {
     /** Forgets the oldest pieces, which a run holds now. */
     void drop(int count) {
         List<Piece> written = closed.subList(0, count);
-        written.forEach(piece -> bytes -= (long) piece.effects.count() * effectBytes);
+        written.forEach(piece -> bytes -= piece.effects.length());
         written.clear();
         piecesDropped += count;
     }
 
     private void requireFitting(Effects effects) {
-        if (effects.size() != effectBytes) {
-            throw new IllegalArgumentException(
-                    "the day's effects have " + effectBytes + " bytes, not " + effects.size());
-        }
+        
         var range = new HashRange(slots.getFirst().first(), slots.getLast().last());
-        for (int index = 0; index < effects.count(); index++) {
-            if (!range.contains(effects.listenerHash(index))) {
+        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) { if (!layout.isWellFormed(effects, effect)) { throw new IllegalArgumentException("an effect does not fit the day's keys"); }
+            if (!range.contains(effects.listenerHash(effect))) {
                 throw new IllegalArgumentException("an effect's listener lies outside " + range);
             }
         }
@@ -150,9 +148,9 @@ final class PendingEffects {
     }
 
     private void replaceBuffer(int slot) {
-        int effects = Math.clamp(2L * filled[slot] / effectBytes, FIRST_BUFFER_EFFECTS, LARGEST_BUFFER_EFFECTS);
+        int length = Math.clamp(2L * filled[slot], FIRST_BUFFER_BYTES, LARGEST_BUFFER_BYTES);
         closePiece(slot);
-        buffers[slot] = new byte[effects * effectBytes];
+        buffers[slot] = new byte[length];
     }
 
     private void closePiece(int slot) {
@@ -165,6 +163,6 @@ final class PendingEffects {
 
     private Piece pieceOf(int slot, boolean isClosed) {
         return new Piece(
-                slots.get(slot), new Effects(buffers[slot], 0, filled[slot] / effectBytes, effectBytes), isClosed);
+                slots.get(slot), new Effects(buffers[slot], 0, filled[slot]), isClosed);
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -40,33 +41,19 @@ public final class Reading implements AutoCloseable {
      * @param range one of {@link #slots}, or a part of one
      */
     public Slot open(int day, HashRange range) throws IOException {
-        return replay(day, range, true);
+        DayView view = viewOf(day); try { return view.open(range, owner.limits()); } catch (IOException e) { owner.requireKept(day); throw e; }
     }
 
     /**
      * Audits the slot's tail as a checkpoint would, and writes nothing.
      *
-     * @throws hushcount.server.ledger.slot.AuditException if the effects fail
+     * @throws AuditException if the effects fail
      */
     public void audit(int day, HashRange range) throws IOException {
-        try (Slot slot = replay(day, range, false)) {
-            slot.repack(range, 0).close();
-        }
+        DayView view = viewOf(day); try { view.audit(range); } catch (AuditException e) { throw e; } catch (IOException e) { owner.requireKept(day); throw e; }
     }
 
-    private Slot replay(int day, HashRange range, boolean forJudging) throws IOException {
-        owner.requireKept(day);
-        DayView view = views.get(day);
-        if (view == null) {
-            throw new IllegalArgumentException("day " + day + " has no effects, and so no slots");
-        }
-        try {
-            return view.open(range, owner.limits(), forJudging);
-        } catch (IOException e) {
-            owner.requireKept(day);
-            throw e;
-        }
-    }
+    private DayView viewOf(int day) throws IOException { owner.requireKept(day); DayView view = views.get(day); if (view == null) { throw new IllegalArgumentException("day " + day + " has no effects, and so no slots"); } return view; }
 
     /** Sets each query's mark to that of the day, in place of any that it had. Their listeners must be this shard's. */
     public void findIds(int day, IdQueries queries) throws IOException {

@@ -62,12 +62,12 @@ final class Run {
             for (var slot : bySlot.entrySet()) {
                 long offset = writer.position();
                 for (Effects effects : slot.getValue()) {
-                    writer.write(effects.bytes(), effects.offset(), effects.count() * effects.size());
+                    writer.write(effects.bytes(), effects.offset(), effects.length());
                 }
                 sections.add(new Section(slot.getKey(), offset, writer.position() - offset));
                 if (isSearched) {
                     var filter = new RunFilter(
-                            slot.getValue().stream().mapToLong(Effects::count).sum());
+                            slot.getValue().stream().mapToLong(Effects::mostCount).sum());
                     slot.getValue().forEach(filter::add);
                     sections.getLast().filter = filter;
                 }
@@ -107,25 +107,26 @@ final class Run {
         return bytes;
     }
 
-    private void read(DayFolder folder, Section section, int effectBytes, Taker taker) throws IOException {
+    private void read(DayFolder folder, Section section,  Taker taker) throws IOException {
         try (BlockReader reader = folder.read(file)) {
             var window = new Window(reader, section.offset, section.offset + section.bytes);
-            while (window.show(effectBytes)) {
-                int count = (window.limit - window.at) / effectBytes;
-                taker.take(new Effects(window.bytes, window.at, count, effectBytes));
-                window.at += count * effectBytes;
+            // Asking for a byte more than is left reads on, behind the start of an effect that the window has cut.
+            while (window.show(window.limit - window.at + 1)) {
+                Effects whole = Effects.wholeBefore(window.limit, window.bytes, window.at);
+                taker.take(whole);
+                window.at = whole.end();
             }
         }
     }
 
     /** @param makesFilter whether to leave the section with a filter, for look-ups to come */
-    void read(DayFolder folder, Section section, int effectBytes, boolean makesFilter, Taker taker) throws IOException {
+    void read(DayFolder folder, Section section,  boolean makesFilter, Taker taker) throws IOException {
         if (!makesFilter || section.filter != null) {
-            read(folder, section, effectBytes, taker);
+            read(folder, section, taker);
             return;
         }
-        var filter = new RunFilter(section.bytes / effectBytes);
-        read(folder, section, effectBytes, effects -> {
+        var filter = new RunFilter(section.bytes / Effects.LEAST_BYTES);
+        read(folder, section, effects -> {
             filter.add(effects);
             taker.take(effects);
         });

@@ -16,8 +16,8 @@ final class RunFilter {
     }
 
     void add(Effects effects) {
-        for (int index = 0; index < effects.count(); index++) {
-            long mixed = mix(effects.listenerHash(index), effects.id(index));
+        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+            long mixed = mix(effects.listenerHash(effect), effects.id(effect));
             int pair = pairOf(mixed);
             words[pair] |= bits(mixed);
             words[pair + 1] |= bits(mixed >>> 24);

@@ -86,14 +86,14 @@ public final class ShardFiles implements AutoCloseable {
 
     /** Copies the effects, which must be committed and of this shard's listeners. Those of an erased day are dropped. */
     public synchronized void append(int day, Calibration calibration, Effects committed) {
-        if (day < firstKeptDay || committed.count() == 0) {
+        if (day < firstKeptDay || committed.length() == 0) {
             return;
         }
         days.computeIfAbsent(
                         day,
                         _ -> new StoredDay(
                                 DayFolder.planned(folder, day, random, traffic),
-                                DayLayout.empty(calibration, committed.size(), range)))
+                                DayLayout.empty(calibration,  range)))
                 .append(calibration, committed);
     }
 

@@ -26,10 +26,10 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
     private static final FileFormat FORMAT = new FileFormat("HCLM", 1);
 
     /** A {@link DayLayout} whose runs have not been opened. */
-    record Day(Calibration calibration, int effectBytes, long firstRun, List<StoredFile> runs, List<SlotFiles> slots) {
+    record Day(Calibration calibration,  long firstRun, List<StoredFile> runs, List<SlotFiles> slots) {
         static Day of(DayLayout layout) {
             List<StoredFile> runs = layout.runs().stream().map(Run::file).toList();
-            return new Day(layout.calibration(), layout.effectBytes(), layout.firstRun(), runs, layout.slots());
+            return new Day(layout.calibration(),  layout.firstRun(), runs, layout.slots());
         }
 
         /** Links its files from the snapshot into the folder, and reads the runs' indexes. */
@@ -41,7 +41,7 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
             for (StoredFile run : runs) {
                 opened.add(Run.open(folder, run));
             }
-            return new DayLayout(calibration, effectBytes, firstRun, opened, slots);
+            return new DayLayout(calibration, firstRun, opened, slots);
         }
     }
 
@@ -73,7 +73,7 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
 
     private static void write(Day day, ByteWriter out) {
         out.writeBytes(Json.write(day.calibration()));
-        out.writeVarint(day.effectBytes()).writeVarint(day.firstRun());
+        out.writeVarint(day.firstRun());
         out.writeVarint(day.runs().size());
         day.runs().forEach(run -> run.writeTo(out));
         out.writeVarint(day.slots().size());
@@ -84,7 +84,6 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
         Map<StoredFile, IdFile> shared = new HashMap<>();
         return new Day(
                 Json.read(in.readBytes(), Calibration.class),
-                in.readVarint(),
                 in.readVarlong(),
                 Stream.generate(() -> StoredFile.readFrom(in, StoredFile.Kind.RUN))
                         .limit(in.readCount())

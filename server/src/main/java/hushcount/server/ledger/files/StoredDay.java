@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.Effects;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class StoredDay {
     StoredDay(DayFolder folder, DayLayout layout) {
         this.folder = folder;
         this.layout = layout;
-        this.pending = new PendingEffects(layout.effectBytes(), layout.ranges());
+        this.pending = new PendingEffects(EffectLayout.of(layout.calibration()), layout.ranges());
     }
 
     DayFolder folder() {

@@ -27,10 +27,10 @@ final class Window {
     }
 
     /** Over bytes that are all in memory. */
-    Window(byte[] bytes) {
+    Window(byte[] bytes, int length) {
         this.reader = null;
         this.bytes = bytes;
-        this.limit = bytes.length;
+        this.limit = length;
         this.end = 0;
     }
 

@@ -130,7 +130,7 @@ final class BatchJudge {
         books.removeIf(book -> !now.rules().contains(book.rules));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
-                int effectSize = EffectLayout.of(rules.calibration()).size();
+                int effectSize = EffectLayout.of(rules.calibration()).usualSize();
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
                         rules,

@@ -74,7 +74,7 @@ final class DaySlots {
     /** For each open slot, the effects that it has yet to replay. It is empty while none has any. */
     private ByteWriter[] unreplayed = {};
 
-    private int effectBytes;
+    
 
     DaySlots(int day) {
         this.day = day;
@@ -150,11 +150,9 @@ final class DaySlots {
             unreplayed = new ByteWriter[open.length];
             Arrays.setAll(unreplayed, _ -> new ByteWriter());
         }
-        effectBytes = effects.size();
-        for (int effect = 0; effect < effects.count() && open.length > 0; effect++) {
+        for (int effect = effects.offset(); effect < effects.end() && open.length > 0; effect = effects.next(effect)) {
             int number = numberOf(effects.listenerHash(effect));
-            unreplayed[number].writeRaw(effects.bytes(), effects.offset() + effect * effectBytes, effectBytes);
-            if (unreplayed[number].size() == EFFECTS_A_REPLAY * effectBytes) {
+            int at = unreplayed[number].reserve(effects.next(effect) - effect); effects.copy(effect, unreplayed[number].array(), at); if (at >= EFFECTS_A_REPLAY * Effects.LEAST_BYTES) {
                 replayInto(number);
             }
         }
@@ -171,7 +169,7 @@ final class DaySlots {
 
     private void replayInto(int number) {
         ByteWriter own = unreplayed[number];
-        open[number].replay(new Effects(own.array(), 0, own.size() / effectBytes, effectBytes));
+        open[number].replay(Effects.in(own));
         own.clear();
     }
 

@@ -19,18 +19,18 @@ final class Draft {
         final ByteWriter effects;
 
         private final int day;
-        private final int effectSize;
+        
         private final Rows.Writer rows;
         private final IdIndex index = new IdIndex();
         private long bytesAhead;
 
-        private Day(int day, int effectSize) {
+        private Day(int day, int effectBytes) {
             this.day = day;
-            this.effectSize = effectSize;
+            
             int events = day == Minutes.day(openMinute) ? expectedEvents : 0;
-            effects = new ByteWriter(events * effectSize);
+            effects = new ByteWriter(events * effectBytes);
             // A row is usually shorter than its effect.
-            rows = new Rows.Writer(events * effectSize);
+            rows = new Rows.Writer(events * effectBytes);
         }
 
         void addRow(int minute, byte[] key, int offset, int length) {
@@ -43,7 +43,7 @@ final class Draft {
         }
 
         private Effects effects() {
-            return new Effects(effects.array(), 0, effects.size() / effectSize, effectSize);
+            return Effects.in(effects);
         }
     }
 
@@ -78,16 +78,16 @@ final class Draft {
     }
 
     /** The part for a minute's day, which is made if there is none. */
-    Day partFor(int minute, int effectSize) {
+    Day partFor(int minute, int usualEffectBytes) {
         return lastPart != null && lastPart.day == Minutes.day(minute)
                 ? lastPart
-                : turnTo(Minutes.day(minute), effectSize);
+                : turnTo(Minutes.day(minute), usualEffectBytes);
     }
 
-    private Day turnTo(int day, int effectSize) {
+    private Day turnTo(int day, int usualEffectBytes) {
         Day part = find(day);
         if (part == null) {
-            part = new Day(day, effectSize);
+            part = new Day(day, usualEffectBytes);
             days.add(part);
         }
         lastPart = part;

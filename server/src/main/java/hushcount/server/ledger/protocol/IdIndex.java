@@ -7,10 +7,10 @@ final class IdIndex {
     private static final int FEWEST_CELLS = 64;
     private static final long SPREAD = 0x9e3779b97f4a7c15L;
 
-    /** An effect's number plus one, or 0. At most half are taken. */
+    /** An effect's place plus one, or 0. At most half are taken. */
     private int[] cells = {};
 
-    private int indexed;
+    private int indexedBytes;
 
     /** Of two marks of one id, a counted one beats a tallied one, which beats none. */
     static int better(int mark, int other) {
@@ -23,7 +23,7 @@ final class IdIndex {
 
     /** @param effects those of the last call, and maybe more after them */
     int markOf(Effects effects, long listenerHash, int listenerTag, long id) {
-        if (indexed < effects.count() || cells.length == 0) {
+        if (indexedBytes < effects.length() || cells.length == 0) {
             catchUp(effects);
         }
         int mark = Effects.NO_MARK;
@@ -39,17 +39,11 @@ final class IdIndex {
     }
 
     private void catchUp(Effects effects) {
-        if (2 * effects.count() >= cells.length) {
-            cells = new int[Math.max(FEWEST_CELLS, 8 * Integer.highestOneBit(effects.count()))];
-            indexed = 0;
+        if (2 * effects.mostCount() >= cells.length) {
+            cells = new int[Math.max(FEWEST_CELLS, 8 * Integer.highestOneBit(effects.mostCount()))];
+            indexedBytes = 0;
         }
-        for (; indexed < effects.count(); indexed++) {
-            int cell = home(effects.listenerHash(indexed), effects.id(indexed));
-            while (cells[cell] != 0) {
-                cell = (cell + 1) & (cells.length - 1);
-            }
-            cells[cell] = indexed + 1;
-        }
+        for (int effect = effects.offset() + indexedBytes; effect < effects.end(); effect = effects.next(effect)) { int cell = home(effects.listenerHash(effect), effects.id(effect)); while (cells[cell] != 0) { cell = (cell + 1) & (cells.length - 1); } cells[cell] = effect + 1; } indexedBytes = effects.length();
     }
 
     private int home(long listenerHash, long id) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * <pre>
  * entry: version (1 byte), position, advance, stamp count (varint), stamps, day count (varint), days, effects
  * stamp: producer (8), try number (8)
- * day:   number, effect count, effect size (varints), rows (length, bytes)
+ * day:   number, bytes of its effects (varints), rows (length, bytes)
  * </pre>
  *
  * Only the effects name listeners. They come last, day after day, so that a log can treat them apart from the rest.
@@ -32,18 +32,17 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
         /** A log gives zeros for effects whose key it has destroyed. No real effect is all zeros, since it has charged or tallied. */
         boolean isErased() {
             int from = effects.offset();
-            return effects.count() > 0
-                    && IntStream.range(from, from + effects.size()).allMatch(at -> effects.bytes()[at] == 0);
+            return effects.length() >= Effects.LEAST_BYTES
+                    && IntStream.range(from, from + Effects.LEAST_BYTES).allMatch(at -> effects.bytes()[at] == 0);
         }
 
         public int effectBytes() {
-            return effects.count() * effects.size();
+            return effects.length();
         }
 
         private int bytes() {
             return Varint.size(day)
-                    + Varint.size(effects.count())
-                    + Varint.size(effects.size())
+                    + Varint.size(effects.length())
                     + Varint.size(rows.length())
                     + rows.length()
                     + effectBytes();
@@ -62,7 +61,7 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
                 head.size() + days.stream().mapToInt(DayPart::bytes).sum());
         out.writeRaw(head.array(), 0, head.size());
         for (DayPart part : days) {
-            out.writeVarint(part.day).writeVarint(part.effects.count()).writeVarint(part.effects.size());
+            out.writeVarint(part.day).writeVarint(part.effects.length());
             out.writeBytes(part.rows.bytes(), part.rows.offset(), part.rows.length());
         }
         for (DayPart part : days) {
@@ -78,7 +77,7 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
 
     /** The rows and effects are views of the array. */
     public static JudgedEntry decode(byte[] bytes) {
-        record DayHead(int day, int effectCount, int effectSize, Rows rows) {}
+        record DayHead(int day, int effectBytes, Rows rows) {}
 
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "a ledger entry");
@@ -88,13 +87,13 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
                 .limit(in.readCount())
                 .toList();
         List<DayHead> heads = Stream.generate(
-                        () -> new DayHead(in.readVarint(), in.readVarint(), in.readVarint(), Rows.readFrom(in)))
+                        () -> new DayHead(in.readVarint(), in.readVarint(), Rows.readFrom(in)))
                 .limit(in.readCount())
                 .toList();
         List<DayPart> days = new ArrayList<>();
         for (DayHead head : heads) {
-            int offset = in.skip(Math.multiplyExact(head.effectCount, head.effectSize));
-            days.add(new DayPart(head.day, head.rows, new Effects(bytes, offset, head.effectCount, head.effectSize)));
+            int offset = in.skip(head.effectBytes);
+            days.add(new DayPart(head.day, head.rows, new Effects(bytes, offset, head.effectBytes)));
         }
         in.expectEnd();
         return new JudgedEntry(position, advance, stamps, days);

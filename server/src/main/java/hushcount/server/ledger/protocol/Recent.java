@@ -65,7 +65,7 @@ final class Recent {
     long bytesAfter(Commit commit) {
         return parts.stream()
                 .filter(part -> part.position.isAfter(commit.position))
-                .mapToLong(part -> (long) part.effects.count() * part.effects.size())
+                .mapToLong(part -> part.effects.length())
                 .sum();
     }
 

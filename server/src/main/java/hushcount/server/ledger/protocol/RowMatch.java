@@ -41,6 +41,8 @@ final class RowMatch {
     /** The effect that the last row belonged to. */
     private int effect = -1;
 
+private int nextEffect;
+
     private long owed;
     /** A bit for each key index and tier for which that effect has had the row that it allows. */
     private long usedTiers;
@@ -61,7 +63,7 @@ final class RowMatch {
         Parameters parameters = calibration.parameters();
         this.reservedKeys = reservedKeys;
         rows = part.rows().bytes();
-        effects = part.effects();
+        effects = part.effects(); nextEffect = effects.offset();
         layout = EffectLayout.of(calibration);
         fields = new FieldHasher(parameters, salt);
         this.samples = samples;
@@ -114,11 +116,10 @@ final class RowMatch {
         owedGroupIndex = hasGroups[keyIndex] ? Tallies.indexOfTier(tier, keyIndex, true) : NO_GROUP_ROW;
         boolean isDue =
                 samples.usesCapacity(keyIndex, tier) ? takeOwed(FIRST_TALLY + keyIndex) : takeOnce(keyIndex, tier);
-        return isDue
-                && samples.mayTally(
+        return isDue && effects.touches(effect, keyIndex) && samples.mayTally(
                         keyIndex,
                         tier,
-                        (layout.countedKeys(effects, effect) >>> keyIndex & 1) != 0,
+                        (effects.countedKeys(effect) >>> keyIndex & 1) != 0,
                         Effects.minuteOf(effects.mark(effect)),
                         effects.capState(effect, keyIndex),
                         effects.id(effect),
@@ -164,12 +165,11 @@ final class RowMatch {
 
     /** Returns false if no effect is left that owes a row. */
     private boolean turnToOwingEffect() {
-        while (owed == 0 && effect + 1 < effects.count()) {
-            effect++;
+        while (owed == 0 && nextEffect < effects.end()) { effect = nextEffect; if (!layout.isWellFormed(effects, effect)) { throw new MismatchException("an effect does not fit the day's keys"); } nextEffect = effects.next(effect);
             usedTiers = 0;
             allowsDelayClass = false;
             int sampled = effects.samples(effect);
-            owed = layout.countedKeys(effects, effect) | (sampled == 0 ? 0 : rowsOf(sampled));
+            owed = effects.countedKeys(effect) | (sampled == 0 ? 0 : rowsOf(sampled));
         }
         return owed != 0;
     }

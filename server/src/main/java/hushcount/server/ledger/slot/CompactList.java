@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.Tree;
 import hushcount.privacy.PlayHistory;
 import hushcount.server.store.RawMemory;
 
@@ -8,7 +9,7 @@ import hushcount.server.store.RawMemory;
  * pick a <i>bucket</i>, whose words lie together in no order.
  *
  * <pre>
- * list:      the audit's account (8), words (2 each), directory, padding
+ * list:      words (2 each), directory, padding
  * word:      the last 12 bits of a short fingerprint, above a code (4 bits)
  * directory: for each bucket and for the end, how many words later it starts than if all buckets were equally long
  * </pre>
@@ -21,9 +22,13 @@ import hushcount.server.store.RawMemory;
  * later charges depend on (see {@link PlayHistory#coarsened}).
  *
  * <p>Codes 0 to 10 are one play in that span. Codes 11 to 15 are two plays in one of the first five spans, as a play and
- * its skip are. A key with more plays has more words.
+ * its skip are. A key with more plays has more words. In a list that {@linkplain Precision#keepsMinutes keeps no minutes}, a code is
+ * a number of plays instead.
  */
 final class CompactList {
+    /** In place of a reference minute, for a list that keeps no minutes. */
+    static final int NO_MINUTES = -1;
+
     static final int BITS_IN_WORD = 12;
     static final int CODE_BITS = 4;
     static final int CODE_MASK = (1 << CODE_BITS) - 1;
@@ -36,9 +41,14 @@ final class CompactList {
     private static final int COMPARED_WORDS = 3 * WORDS_IN_LONG;
 
     private static final long WORD_BITS_MASK = EACH_WORD * ((1 << BITS_IN_WORD) - 1);
-    private static final int WORDS = 8;
+    
+
+    /** By code, in a list that keeps no minutes. */
+    private static final int[] COUNTS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 24, 48, 96, 192};
 
     private CompactList() {}
+
+    static int countOf(int code) { return COUNTS[code]; }
 
     static int shape(int words, boolean hasWideDirectory) {
         return words << 1 | (hasWideDirectory ? 1 : 0);
@@ -58,7 +68,7 @@ final class CompactList {
     }
 
     static long word(long list, int place) {
-        return list + WORDS + (long) Character.BYTES * place;
+        return list + (long) Character.BYTES * place;
     }
 
     /** The address of a bucket's entry in the directory. */
@@ -82,11 +92,7 @@ final class CompactList {
     }
 
     /** Lists the words that a search will read, once the directory has been fetched. */
-    static void listWords(long list, int shape, int bits, long play, Lines lines) {
-        int start = start(list, shape, bits, bucketOf(play, bits));
-        lines.add(word(list, start));
-        lines.add(word(list, start + COMPARED_WORDS - 1));
-    }
+    static void listWords(long list, int shape, int bits, long play, Lines lines) { int start = start(list, shape, bits, bucketOf(play, bits)); lines.add(word(list, start), word(list, start + COMPARED_WORDS - 1)); }
 
     /** Adds the plays that have the key's short fingerprint, each at the last minute of its span. */
     static void collect(long list, int shape, int reference, long play, int bits, PlayHistory history) {
@@ -123,7 +129,8 @@ final class CompactList {
     }
 
     private static void addPlays(int code, int reference, PlayHistory history) {
-        int isPair = (FIRST_PAIR_CODE - 1 - code) >>> (Integer.SIZE - 1);
+        if (reference == NO_MINUTES) { history.addSeveral(Tree.MINUTES - 1, COUNTS[code]); return; }
+int isPair = (FIRST_PAIR_CODE - 1 - code) >>> (Integer.SIZE - 1);
         history.addOneOrTwo(lastMinuteOf(code - isPair * FIRST_PAIR_CODE, reference), 1 + isPair);
     }
 

@@ -14,7 +14,7 @@ import java.util.Arrays;
 final class CompactListWriter {
     private static final int SPANS_WITH_PAIRS = CODE_MASK + 1 - FIRST_PAIR_CODE;
 
-    private final int bits;
+    private final int bits; private final boolean keepsMinutes;
     private final PlayHistory history = new PlayHistory();
     private final int[] playsInSpan = new int[FIRST_PAIR_CODE];
     /** At first the words that each bucket has gained, in the entry after its own. In the end, where each bucket starts. */
@@ -25,26 +25,29 @@ final class CompactListWriter {
     /** The address of the next word. */
     private long out;
 
-    /** @param bits of a short fingerprint */
-    CompactListWriter(int bits) {
-        this.bits = bits;
+    CompactListWriter(Precision precision) { bits = precision.heavyBits(); keepsMinutes = precision.keepsMinutes();
         starts = new int[CompactList.buckets(bits) + 1];
     }
 
-    /** Turns an exact list into a compact one at the same address, and returns its shape. */
-    int convert(long exact, int length, int newReference) {
-        long[] plays = new long[length];
-        for (int place = 0; place < length; place++) {
-            plays[place] = ExactList.play(exact, place);
+    /** Turns the {@link PlayTable} of an account with these figures into a list at the same address, and returns its shape. */
+    int convert(long table, long figures) {
+        int count = Account.cells(figures);
+        // With their top bits flipped, so that a signed sort orders them.
+        long[] cells = new long[count + 1];
+        for (int cell = 0, taken = 0; taken < count; cell++) {
+            long found = RawMemory.getLong(table + (long) Long.BYTES * cell);
+            cells[taken] = found ^ Long.MIN_VALUE;
+            taken += Long.signum(found) & 1;
         }
-        begin(exact, newReference);
-        for (int place = 0; place < length; ) {
-            long fingerprint = Play.fingerprint(plays[place], bits);
+        Arrays.sort(cells, 0, count);
+        begin(table, Account.latestMinute(figures));
+        for (int place = 0; place < count; ) {
+            long first = cells[place];
             history.clear();
-            while (place < length && Play.fingerprint(plays[place], bits) == fingerprint) {
-                history.add(Play.minute(plays[place++]));
+            while (place < count && Play.fingerprint(cells[place] ^ first, bits) == 0) {
+                PlayTable.addPlays(cells[place++], history);
             }
-            writeKey((int) fingerprint);
+            writeKey((int) Play.fingerprint(first ^ Long.MIN_VALUE, bits));
         }
         sumGains();
         return finish();
@@ -53,7 +56,9 @@ final class CompactListWriter {
     /** Writes a list's plays and new ones as another list, and tells the new plays what came before each. Returns its shape. */
     int merge(long old, int oldShape, int oldReference, NewPlays news, long target, int newReference) {
         begin(target, newReference);
-        int lastSpan = spanOf(oldReference);
+        // No code is above the mask, so counts stay as they are.
+int lastSpan = keepsMinutes ? spanOf(oldReference) : CODE_MASK;
+int readBy = keepsMinutes ? oldReference : CompactList.NO_MINUTES;
         int copied = 0;
         for (int next = 0; next < news.count(); ) {
             int fingerprint = (int) news.fingerprint(next);
@@ -65,7 +70,7 @@ final class CompactListWriter {
             // The audit needs the spans as they were before any of the new plays.
             history.clear();
             CompactList.collectBetween(
-                    CompactList.word(old, oldStart), CompactList.word(old, oldEnd), fingerprint, oldReference, history);
+                    CompactList.word(old, oldStart), CompactList.word(old, oldEnd), fingerprint, readBy, history);
             if (history.plays() > 0) {
                 takeBackKey(fingerprint, out - (long) Character.BYTES * (oldEnd - oldStart + starts[bucket + 1]));
             }
@@ -123,7 +128,17 @@ final class CompactListWriter {
         out = kept;
     }
 
-    private void writeKey(int fingerprint) {
+    private void writeCount(int fingerprint) {
+        for (int left = history.plays(), code = CODE_MASK; left > 0; left -= CompactList.countOf(code)) {
+            code = Math.min(code, left - 1);
+            while (CompactList.countOf(code) > left) {
+                code--;
+            }
+            writeWord(fingerprint, code);
+        }
+    }
+
+    private void writeKey(int fingerprint) { if (!keepsMinutes) { writeCount(fingerprint); return; }
         if (history.plays() == 1) {
             writeWord(fingerprint, spanOf(history.minute(0)));
             return;

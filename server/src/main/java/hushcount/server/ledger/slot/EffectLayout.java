@@ -8,38 +8,47 @@ import hushcount.privacy.Calibration;
  * @param keys how many key indexes the day has: the main key and its rollups
  */
 public record EffectLayout(int keys) {
+    /** What a play takes in a {@link PlayTable} that is not yet full. */
+    private static final int OPEN_PLAY_BYTES = 14;
+
     public static EffectLayout of(Calibration calibration) {
         return new EffectLayout(calibration.parameters().keys().size());
     }
 
-    /** Of one effect, in bytes. */
-    public int size() {
-        return Effects.KEYS + Effects.KEY_BYTES * keys;
+    /** A low guess at an effect's mean bytes, by which about half of the rollups take each event. */
+    public int usualSize() {
+        return Effects.LEAST_BYTES + Effects.CHANGE_BYTES * (keys - 1) / 2;
     }
 
-    /** About the memory that so many bytes of effects take in a slot until it is repacked. */
+    /** About the memory that so many bytes of effects take in an open slot. */
     public long bytesWhenReplayed(long effectBytes) {
-        return effectBytes / size() * keys * RecentPlays.USUAL_BYTES;
+        return effectBytes / (Effects.CHANGES + Effects.CHANGE_BYTES * keys) * keys * OPEN_PLAY_BYTES;
     }
 
-    /** A bit for each key index on which the event counted; 0 if it was only tallied. */
-    public int countedKeys(Effects effects, int effect) {
-        int counted = 0;
-        for (int keyIndex = 0; keyIndex < keys; keyIndex++) {
-            counted |= Play.isCounted(effects.play(effect, keyIndex)) ? 1 << keyIndex : 0;
+    /** Whether the effect ends within the view, and changes only rollups of this day, each once and in their order. */
+    public boolean isWellFormed(Effects effects, int effect) {
+        if (effect + Effects.LEAST_BYTES > effects.end() || effects.next(effect) > effects.end()) {
+            return false;
         }
-        return counted;
+        int last = 0;
+        for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect); change < end; change += Effects.CHANGE_BYTES) {
+            int keyIndex = Play.keyIndex(effects.play(change));
+            if (keyIndex <= last || keyIndex >= keys) {
+                return false;
+            }
+            last = keyIndex;
+        }
+        return true;
     }
 
-    /** Whether the effect's play of that key index has this minute, and this step of the ladder of prices. */
+    /** Whether the effect's play of a key index that it touches has this minute, and this step of the ladder of prices. */
     public boolean isChargedAt(Effects effects, int effect, int keyIndex, int minuteOfDay, int priceStep) {
-        long play = effects.play(effect, keyIndex);
+        long play = effects.play(effects.changeOf(effect, keyIndex));
         return Play.minute(play) == minuteOfDay && Play.priceStep(play) == priceStep;
     }
 
-    /** Whether the effect is on the key for which the {@link FieldHasher} gives this hash. */
+    /** Whether that play is on the key for which the {@link FieldHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
-        return Play.areOnOneKey(
-                effects.play(effect, keyIndex), Play.of(keyHash, keyIndex, 0, 0), Play.FINGERPRINT_BITS);
+        return Play.areOnOneKey(effects.play(effects.changeOf(effect, keyIndex)), Play.of(keyHash, keyIndex, 0, 0));
     }
 }

@@ -1,7 +1,10 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.SampleAudit;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * A view of effects that lie side by side. An effect is all that one counted event, or one sampled refusal, changes in
@@ -9,27 +12,49 @@ import java.util.Objects;
  *
  * <pre>
  * effect: listener hash (8), id fingerprint (8), listener tag (4), the event's {@linkplain hushcount.privacy.SampleAudit samples} (2),
- *         and for the main key and each rollup: its {@link Play} (8), the listener's cap state afterwards (8)
+ *         the main key's change, and a change for each rollup that the event touched, by key index
+ * change: the {@link Play} (8), the listener's cap state afterwards (8)
  * </pre>
  *
- * An id's <i>mark</i> is the low 12 bits of the main key's play: the minute of the day, and whether it was refused.
- *
- * @param size of one effect in bytes, which is the day's {@link EffectLayout#size}
+ * In place of its key index, the main key's play has the number of rollups' changes. The methods name an effect by the place
+ * in the array at which it starts. An id's <i>mark</i> is the low 12 bits of the main key's play: the minute of the day, and
+ * whether it was refused.
  */
 @SuppressWarnings("ArrayRecordComponent") // A view, which is never compared.
-public record Effects(byte[] bytes, int offset, int count, int size) {
+public record Effects(byte[] bytes, int offset, int length) {
     /** In place of a mark, for an id that has no effect. */
     public static final int NO_MARK = -1;
+    /** Of an effect that touches no rollup. */
+    public static final int LEAST_BYTES = 38;
 
     static final int ID = 8;
     static final int TAG = 16;
     static final int SAMPLES = 20;
-    static final int KEYS = 22;
-    static final int CAP_STATE_IN_KEY = 8;
-    static final int KEY_BYTES = 16;
+    static final int CHANGES = 22;
+    static final int CAP_STATE_IN_CHANGE = 8;
+    static final int CHANGE_BYTES = 16;
+    /** What the main key's play gains for each rollup's change. */
+    static final long ONE_MORE_ROLLUP = Play.of(0, 1, 0, 0);
+    /** Where the last eight of the least bytes start. */
+    static final int LAST_WORD = LEAST_BYTES - Long.BYTES;
 
     public Effects {
-        Objects.checkFromIndexSize(offset, (long) count * size, bytes.length);
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+    }
+
+    /** All that have been written so far. */
+    public static Effects in(ByteWriter written) {
+        return new Effects(written.array(), 0, written.size());
+    }
+
+    /** Those from the offset on that end at the limit or before it. */
+    public static Effects wholeBefore(int limit, byte[] bytes, int offset) {
+        var all = new Effects(bytes, offset, limit - offset);
+        int end = offset;
+        while (end + LEAST_BYTES <= limit && all.next(end) <= limit) {
+            end = all.next(end);
+        }
+        return new Effects(bytes, offset, end - offset);
     }
 
     /** False for an event that was refused, and only added to the tallies. */
@@ -41,35 +66,105 @@ public record Effects(byte[] bytes, int offset, int count, int size) {
         return Play.minute(mark);
     }
 
+    static int markOf(long mainPlay) {
+        return (int) mainPlay & (Play.REFUSED | Play.MINUTE_MASK);
+    }
+
+    /** The branch lets the processor go on to the next effect before it has read this one, on a day without rollups. */
+    static int bytesOf(long mainPlay) {
+        int rollups = Play.keyIndex(mainPlay);
+        return rollups == 0 ? LEAST_BYTES : LEAST_BYTES + CHANGE_BYTES * rollups;
+    }
+
+    public int end() {
+        return offset + length;
+    }
+
+    /** The effect after this one, or else the {@link #end}. */
+    public int next(int effect) {
+        return effect + bytesOf(play(effect + CHANGES));
+    }
+
+    /** Every effect, where speed does not matter. */
+    public IntStream stream() {
+        return IntStream.iterate(offset, effect -> effect < end(), this::next);
+    }
+
+    /** There are fewer if some touch rollups. */
+    public int mostCount() {
+        return length / LEAST_BYTES;
+    }
+
     public long listenerHash(int effect) {
-        return LittleEndian.getLong(bytes, start(effect));
+        return LittleEndian.getLong(bytes, effect);
     }
 
     public int listenerTag(int effect) {
-        return LittleEndian.getInt(bytes, start(effect) + TAG);
+        return LittleEndian.getInt(bytes, effect + TAG);
     }
 
     public long id(int effect) {
-        return LittleEndian.getLong(bytes, start(effect) + ID);
+        return LittleEndian.getLong(bytes, effect + ID);
     }
 
     public int mark(int effect) {
-        return (int) play(effect, 0) & (Play.REFUSED | Play.MINUTE_MASK);
+        return markOf(play(effect + CHANGES));
     }
 
     public int samples(int effect) {
-        return LittleEndian.getInt(bytes, start(effect) + SAMPLES) & 0xFFFF;
+        return LittleEndian.getInt(bytes, effect + SAMPLES) & 0xFFFF;
     }
 
-    long play(int effect, int keyIndex) {
-        return LittleEndian.getLong(bytes, start(effect) + KEYS + KEY_BYTES * keyIndex);
+    /** A bit for each key index on which the event counted; 0 if it was only tallied. */
+    public int countedKeys(int effect) {
+        int counted = Play.isCounted(play(effect + CHANGES)) ? 1 : 0;
+        for (int change = effect + LEAST_BYTES, end = next(effect); change < end; change += CHANGE_BYTES) {
+            counted |= (Play.isCounted(play(change)) ? 1 : 0) << Play.keyIndex(play(change));
+        }
+        return counted;
     }
 
+    /** Whether the effect has a change for that key index. */
+    public boolean touches(int effect, int keyIndex) {
+        return changeOf(effect, keyIndex) >= 0;
+    }
+
+    /** Of a key index that the effect {@link #touches}. */
     public long capState(int effect, int keyIndex) {
-        return LittleEndian.getLong(bytes, start(effect) + KEYS + KEY_BYTES * keyIndex + CAP_STATE_IN_KEY);
+        return capState(changeOf(effect, keyIndex));
     }
 
-    private int start(int effect) {
-        return offset + effect * size;
+    /** Copies one effect, for which a few moves cost less than a call of the JDK's routine. */
+    public void copy(int effect, byte[] target, int to) {
+        LittleEndian.putLong(target, to, LittleEndian.getLong(bytes, effect));
+        LittleEndian.putLong(target, to + ID, LittleEndian.getLong(bytes, effect + ID));
+        LittleEndian.putLong(target, to + TAG, LittleEndian.getLong(bytes, effect + TAG));
+        LittleEndian.putLong(target, to + CHANGES, LittleEndian.getLong(bytes, effect + CHANGES));
+        LittleEndian.putLong(target, to + LAST_WORD, LittleEndian.getLong(bytes, effect + LAST_WORD));
+        int ofRollups = next(effect) - effect - LEAST_BYTES;
+        if (ofRollups > 0) {
+            System.arraycopy(bytes, effect + LEAST_BYTES, target, to + LEAST_BYTES, ofRollups);
+        }
+    }
+
+    /** Where the change for a key index starts, or -1. */
+    int changeOf(int effect, int keyIndex) {
+        if (keyIndex == 0) {
+            return effect + CHANGES;
+        }
+        for (int change = effect + LEAST_BYTES, end = next(effect); change < end; change += CHANGE_BYTES) {
+            if (Play.keyIndex(play(change)) == keyIndex) {
+                return change;
+            }
+        }
+        return -1;
+    }
+
+    long play(int change) {
+        return LittleEndian.getLong(bytes, change);
+    }
+
+    long capState(int change) {
+        return LittleEndian.getLong(bytes, change + CAP_STATE_IN_CHANGE);
     }
 }

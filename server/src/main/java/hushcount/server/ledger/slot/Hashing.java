@@ -15,10 +15,7 @@ final class Hashing {
         return mixed ^ mixed >>> 32;
     }
 
-    /** For a value whose low bits are evenly spread already, one product gives high bits that are too. */
-    static long spreadUpwards(long value) {
-        return value * GOLDEN;
-    }
+
 
     /** A number below the bound, from the high half of a hash. */
     static int below(long hash, int bound) {

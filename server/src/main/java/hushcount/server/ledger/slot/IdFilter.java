@@ -1,5 +1,8 @@
 package hushcount.server.ledger.slot;
 
+import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
+import hushcount.server.store.NativeMemory;
 import hushcount.privacy.Calibration;
 import hushcount.server.store.RawMemory;
 
@@ -12,7 +15,7 @@ import hushcount.server.store.RawMemory;
  * node that is already short of time.
  */
 final class IdFilter {
-    static final int MOST_LISTED_LINES = 2;
+    
 
     /** A full filter takes about 2 in 1,000 new ids for known ones. It is half of a heavy listener's memory. */
     private static final int BITS_UNDER_LARGE_CAPS = 14;
@@ -28,98 +31,105 @@ final class IdFilter {
     private static final int BITS_TO_PICK_BIT = 6;
     private static final long SPREAD = 0xbf58_476d_1ce4_e5b9L;
 
-    /** The ids that the first layer was sized for. */
-    final long capacity;
-    /** Of the first layer. */
-    final int lines;
+    /**
+     * Of a filter with one layer.
+     *
+     * @param room how many more ids it takes
+     */
+    record Size(int lines, long room) {
+        static Size of(Calibration day, long ids) {
+            int bits = day.hasLargeCaps() ? BITS_UNDER_LARGE_CAPS : AMPLE_BITS;
+            return new Size(Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), ids + ids / GRACE_DIVISOR);
+        }
 
-    int layers;
+        long bytes() { return (long) RawMemory.LINE_BYTES * lines; }
+    }
+
     /** How many more ids the last layer takes. */
     long room;
 
+    /** Each layer's address. The first and the last are also in fields, since nearly every call needs no other. */
+    private long[] layers;
+
+    private final int lines;
     private long start;
     private long lastStart;
     private int lastLines;
 
-    IdFilter(long capacity, int lines, int layers, long room) {
-        this.capacity = capacity;
-        this.lines = lines;
-        this.layers = layers;
-        this.room = room;
+    /** Leaves the memory at that address as it is. */
+    IdFilter(Size size, long address) {
+        lines = size.lines;
+        room = size.room;
+        layers = new long[] {address};
+        locate();
     }
 
-    static IdFilter sizedFor(Calibration day, long ids) {
-        int bits = day.hasLargeCaps() ? BITS_UNDER_LARGE_CAPS : AMPLE_BITS;
-        return new IdFilter(
-                ids, Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), 1, ids + ids / GRACE_DIVISOR);
+    static long hash(long listenerHash, long id) { return Hashing.mix(listenerHash, id); }
+
+    Size size() { return new Size(lines, room); }
+
+    MemorySegment firstLayer() { return NativeMemory.ALL.asSlice(start, size().bytes()); }
+
+    /** Takes another layer from the region that holds this filter, which may move. */
+    void addLayer(Region region) {
+        int layer = layers.length;
+        long bytes = (linesOf(layer) + 1L) * RawMemory.LINE_BYTES;
+        region.makeRoom(bytes);
+        layers = Arrays.copyOf(layers, layer + 1);
+        layers[layer] = RawMemory.roundUp(region.allocate(bytes), RawMemory.LINE_BYTES);
+        room = (long) linesOf(layer) * LINE_BITS / AMPLE_BITS;
+        locate();
     }
 
-    /** The same sizes, for another region into which the bits are copied. */
-    IdFilter copy() {
-        return new IdFilter(capacity, lines, layers, room);
+    void moveBy(long distance) {
+        Arrays.setAll(layers, layer -> layers[layer] + distance);
+        locate();
     }
 
-    /** Says where the layers lie, and leaves that memory as it is. */
-    void place(long address) {
-        start = address;
-        lastStart = address + bytesBefore(layers - 1);
-        lastLines = linesOf(layers - 1);
+    /** For a region whose filter has just one layer, of this one's size. */
+    void copyTo(Region region) {
+        for (int layer = 0; layer < layers.length; layer++) {
+            if (layer > 0) {
+                region.filter.addLayer(region);
+            }
+            RawMemory.copy(layers[layer], region.filter.layers[layer], (long) RawMemory.LINE_BYTES * linesOf(layer));
+        }
+        region.filter.room = room;
     }
 
-    long start() {
-        return start;
-    }
-
-    long bytes() {
-        return bytesBefore(layers);
-    }
-
-    /** The caller makes room for it, fills that with zeros and calls {@link #place}. */
-    void addLayer() {
-        room = (long) linesOf(layers++) * LINE_BITS / AMPLE_BITS;
-    }
-
-    static long hash(long listenerHash, long id) {
-        return Hashing.mix(listenerHash, id);
+    private void locate() {
+        start = layers[0];
+        lastStart = layers[layers.length - 1];
+        lastLines = linesOf(layers.length - 1);
     }
 
     /** Lists the id's lines in the first and the last layer. */
-    void list(long hash, Lines wanted) {
-        wanted.add(line(start, lines, hash));
-        if (layers > 1) {
-            wanted.add(line(lastStart, lastLines, hash));
-        }
-    }
+    void list(long hash, Lines wanted) { wanted.add(line(start, lines, hash)); if (lastStart != start) { wanted.add(line(lastStart, lastLines, hash)); } }
 
-    /** The caller has {@linkplain Region#makeRoomForIds made room}. */
     void add(long hash) {
         long line = line(lastStart, lastLines, hash);
         long bits = bits(hash);
-        for (int word = 0; word < WORDS; word++, bits >>>= BITS_TO_PICK_BIT) {
-            long at = line + (long) Long.BYTES * word;
-            RawMemory.putLong(at, RawMemory.getLong(at) | 1L << bits);
-        }
+        setTwo(line, 0, bits);
+        setTwo(line, 2, bits);
+        setTwo(line, 4, bits);
+        setTwo(line, 6, bits);
         room--;
     }
 
     /** The same for the first hashes of an array, whose lines are fetched together. */
-    void addAll(long[] hashes, int count, Lines wanted) {
-        for (int at = 0; at < count; at++) {
-            wanted.add(line(lastStart, lastLines, hashes[at]));
-        }
-        wanted.fetch();
+    void addAll(long[] hashes, int count, Lines wanted) { for (int at = 0; at < count; at++) { wanted.add(line(lastStart, lastLines, hashes[at])); } wanted.fetch();
         for (int at = 0; at < count; at++) {
             add(hashes[at]);
         }
     }
 
     boolean mayHave(long hash) {
-        return has(line(start, lines, hash), hash) || (layers > 1 && furtherLayersMayHave(hash));
+        return has(line(start, lines, hash), hash) || (lastStart != start && furtherLayersMayHave(hash));
     }
 
     private boolean furtherLayersMayHave(long hash) {
-        for (int layer = 1; layer < layers; layer++) {
-            if (has(line(start + bytesBefore(layer), linesOf(layer), hash), hash)) {
+        for (int layer = 1; layer < layers.length; layer++) {
+            if (has(line(layers[layer], linesOf(layer), hash), hash)) {
                 return true;
             }
         }
@@ -130,27 +140,30 @@ final class IdFilter {
         return layer == 0 ? lines : Math.ceilDiv(lines, SECOND_LAYER_DIVISOR) << (layer - 1);
     }
 
-    private long bytesBefore(int layer) {
-        return layer == 0 ? 0 : RawMemory.LINE_BYTES * ((long) lines + linesOf(layer) - linesOf(1));
+    private static void setTwo(long line, int word, long bits) {
+        set(line, word, bits);
+        set(line, word + 1, bits);
+    }
+
+    private static void set(long line, int word, long bits) {
+        RawMemory.putLong(line, Long.BYTES * word, RawMemory.getLong(line, Long.BYTES * word) | 1L << (bits >>> (BITS_TO_PICK_BIT * word)));
     }
 
     private static long line(long layer, int layerLines, long hash) {
         return layer + (long) RawMemory.LINE_BYTES * Hashing.below(hash, layerLines);
     }
 
-    private static boolean has(long line, long hash) {
-        long bits = bits(hash);
-        return hasHalf(line, bits) && hasHalf(line + RawMemory.LINE_BYTES / 2, bits >>> (WORDS / 2 * BITS_TO_PICK_BIT));
+    /** Nearly every new id fails in the first half of its line. */
+    private static boolean has(long line, long hash) { long bits = bits(hash); return hasFour(line, 0, bits) && hasFour(line, WORDS / 2, bits); }
+
+    private static boolean hasFour(long line, int word, long bits) {
+        return (shifted(line, word, bits) & shifted(line, word + 1, bits) & shifted(line, word + 2, bits) & shifted(line, word + 3, bits) & 1) != 0;
     }
 
-    /** Nearly every new id fails in the first half of its line. */
-    private static boolean hasHalf(long address, long bits) {
-        long all = 1;
-        for (int word = 0; word < WORDS / 2; word++) {
-            all &= RawMemory.getLong(address + (long) Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word));
-        }
-        return all != 0;
-    }
+    /** A word of the line, with the id's bit in the lowest place. */
+    private static long shifted(long line, int word, long bits) { return RawMemory.getLong(line, Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word)); }
+
+
 
     /** Ids of one line agree in the hash's high bits, so the bits within the line come from a further product. */
     private static long bits(long hash) {

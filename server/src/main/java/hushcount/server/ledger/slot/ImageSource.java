@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 @FunctionalInterface
 public interface ImageSource {
     /**
-     * Fills all of the segment, which starts at a page boundary. A slot follows the offsets in its image without checks,
+     * Fills all of the segment. A slot follows the offsets in its image without checks,
      * so the source must throw unless the bytes have passed a checksum.
      */
     void fill(MemorySegment image) throws IOException;

@@ -14,9 +14,9 @@ final class Lines {
         addresses = new long[capacity];
     }
 
-    void add(long address) {
-        addresses[count++] = address;
-    }
+    void add(long address) { addresses[count++] = address; }
+
+    void add(long first, long second) { int at = count; addresses[at] = first; addresses[at + 1] = second; count = at + 2; }
 
     /** Loads the lines that were added, and forgets them. */
     void fetch() {
@@ -24,10 +24,15 @@ final class Lines {
         for (int at = 0; at < count; at++) {
             loaded += RawMemory.getByte(addresses[at]);
         }
-        // The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere.
-        if (loaded == Integer.MIN_VALUE) {
-            throw new AssertionError("too few bytes are loaded for this sum");
-        }
-        count = 0;
+        keep(loaded); count = 0; }
+
+    /** Loads a stretch of memory. That also pays before it is written, since a store that misses the cache holds up all later ones. */
+    static void fetchAll(long address, int bytes) {
+        int loaded = 0;
+        for (int at = 0; at < bytes; at += RawMemory.LINE_BYTES) { loaded += RawMemory.getByte(address + at); }
+        keep(loaded);
     }
+
+    /** The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere. */
+    private static void keep(int loaded) { if (loaded == Integer.MIN_VALUE) { throw new AssertionError("too few bytes are loaded for this sum"); } }
 }

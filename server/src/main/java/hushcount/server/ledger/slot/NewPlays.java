@@ -5,8 +5,9 @@ import hushcount.privacy.PlayHistory;
 import java.util.Arrays;
 
 /**
- * One account's recent plays, while they are merged into its list and audited. The merge goes by fingerprint, and so
- * finds each play's predecessors on its key without a search. The audit then charges the plays in the order they came.
+ * One account's plays since the last checkpoint, while the audit charges them. A light listener's are charged one by one as they
+ * enter its table. A heavy one's are sorted and merged into its list, which meets each play's predecessors on its key without a
+ * search, and are then charged in the order in which they came.
  */
 final class NewPlays {
     /** No caps allow an account more plays than these bits can number. */
@@ -15,46 +16,91 @@ final class NewPlays {
     private static final int ORDER_MASK = (1 << ORDER_BITS) - 1;
 
     private final CapAudit audit;
-    private long[] plays = {};
-    private int first;
+    private final Precision precision;
+    private final PlayHistory earlier = new PlayHistory();
+
+    /** In the order of arrival. */
+    private long[] plays = new long[64];
+
     private int count;
+    /** The audit's account. */
+    private long charged;
     /** Each play's fingerprint above its place in the order of arrival. */
     private long[] sorted = {};
     /** In the order of arrival. */
     private int[] keyStates = {};
 
-    NewPlays(CapAudit audit) {
+    NewPlays(CapAudit audit, Precision precision) {
         this.audit = audit;
+        this.precision = precision;
     }
 
-    /** Takes some plays in their order of arrival, and sorts them by the first bits of their fingerprints. */
-    void load(long[] allPlays, int from, int to, int bits) throws AuditException {
-        plays = allPlays;
-        first = from;
-        count = to - from;
+    /** Takes the play of the account's next change. */
+    void addIfCounted(long play) {
+        if (count == plays.length) {
+            plays = Arrays.copyOf(plays, 2 * count);
+        }
+        plays[count] = play;
+        count += Play.isCounted(play) ? 1 : 0;
+    }
+
+    /** Comes after the last play, and gives all of them their fingerprints. */
+    void begin(HeadLayout layout, long account, long listenerHash, long chargedSoFar) throws AuditException {
+        charged = chargedSoFar;
         if (count > ORDER_MASK) {
             throw overTheCaps();
         }
-        if (count > sorted.length) {
-            sorted = new long[2 * count];
-            keyStates = new int[2 * count];
+        if (count > 0) {
+            layout.noteOrigin(account, plays[0]);
+            long origin = layout.origin(account, plays[0]);
+            for (int order = 0; order < count; order++) {
+                plays[order] = Play.fingerprinted(plays[order], listenerHash, origin);
+            }
         }
-        for (int order = 0; order < count; order++) {
-            sorted[order] = Play.fingerprint(plays[first + order], bits) << ORDER_BITS | order;
-        }
-        Arrays.sort(sorted, 0, count);
+    }
+
+    /** Forgets the plays, and returns the audit's account. */
+    long finish() {
+        count = 0;
+        return charged;
     }
 
     int count() {
         return count;
     }
 
-    long fingerprint(int place) {
-        return sorted[place] >>> ORDER_BITS;
+    /** For a table that has room for them all. Returns the account's figures after them. */
+    long chargeAndEnter(long table, long figuresBefore) throws AuditException {
+        long figures = figuresBefore;
+        int sizeBits = Account.sizeBits(figures);
+        for (int order = 0; order < count; order++) {
+            long play = plays[order];
+            long sought = PlayTable.sought(play, precision);
+            earlier.clear();
+            long place = PlayTable.collect(table, sizeBits, sought, Play.FINGERPRINT_BITS, earlier);
+            charge(keyState(earlier, play), play);
+            figures = PlayTable.put(place, sought, figures);
+        }
+        return figures;
     }
 
-    long play(int place) {
-        return plays[first + order(place)];
+    /** Sorts them by their short fingerprints, for a merge. Returns the account's figures after them. */
+    long sort(long figuresBefore) {
+        if (count > sorted.length) {
+            sorted = new long[2 * count];
+            keyStates = new int[2 * count];
+        }
+        long figures = figuresBefore;
+        for (int order = 0; order < count; order++) {
+            sorted[order] = Play.fingerprint(plays[order], precision.heavyBits()) << ORDER_BITS | order;
+            figures = Account.afterPlay(figures, precision.keptMinute(plays[order]), 0);
+        }
+        Arrays.sort(sorted, 0, count);
+        return figures;
+    }
+
+    long fingerprint(int place) {
+        return sorted[place] >>> ORDER_BITS;
     }
 
     /**
@@ -64,28 +110,29 @@ final class NewPlays {
     int takeKey(int from, PlayHistory history) {
         int place = from;
         do {
-            long play = play(place);
-            keyStates[order(place)] = audit.keyState(history, Play.minute(play), Play.priceStep(play));
-            history.add(Play.minute(play));
-            place++;
+            int order = (int) sorted[place++] & ORDER_MASK;
+            keyStates[order] = keyState(history, plays[order]);
+            history.add(precision.keptMinute(plays[order]));
         } while (place < count && fingerprint(place) == fingerprint(from));
         return place;
     }
 
-    /** The audit's account after all the plays, once every key has been taken. */
-    long charge(long auditAccount) throws AuditException {
-        long account = auditAccount;
+    /** Comes once every key has been taken. */
+    void chargeSorted() throws AuditException {
         for (int order = 0; order < count; order++) {
-            account = audit.charge(account, keyStates[order], Play.minute(plays[first + order]));
-            if (account == CapAudit.OVER_THE_CAPS) {
-                throw overTheCaps();
-            }
+            charge(keyStates[order], plays[order]);
         }
-        return account;
     }
 
-    private int order(int place) {
-        return (int) sorted[place] & ORDER_MASK;
+    private int keyState(PlayHistory history, long play) {
+        return audit.keyState(history, Play.minute(play), Play.priceStep(play));
+    }
+
+    private void charge(int keyState, long play) throws AuditException {
+        charged = audit.charge(charged, keyState, Play.minute(play));
+        if (charged == CapAudit.OVER_THE_CAPS) {
+            throw overTheCaps();
+        }
     }
 
     private static AuditException overTheCaps() {

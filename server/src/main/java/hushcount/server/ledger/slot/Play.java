@@ -15,6 +15,7 @@ import hushcount.privacy.Parameters;
  */
 final class Play {
     static final int FINGERPRINT_BITS = 43;
+    static final long KEY_MASK = -1L << (Long.SIZE - FINGERPRINT_BITS);
     static final int MINUTE_BITS = 11;
     static final int MINUTE_MASK = (1 << MINUTE_BITS) - 1;
     /** Set if the event does not count on this key. */
@@ -23,7 +24,7 @@ final class Play {
     private static final int PRICE_SHIFT = 12;
     private static final int KEY_INDEX_SHIFT = 18;
     private static final int FINGERPRINT_SHIFT = Long.SIZE - FINGERPRINT_BITS;
-    private static final long KEY_MASK = -1L << FINGERPRINT_SHIFT;
+    
 
     private Play() {}
 
@@ -45,20 +46,15 @@ final class Play {
         return (Hashing.mix(listenerHash, (play & KEY_MASK) - (origin & KEY_MASK)) & KEY_MASK) | (play & ~KEY_MASK);
     }
 
-    /** Lists leave the key index out, so that two accounts' lists can be equal. */
-    static long withoutKeyIndex(long play) {
-        return play & ~((Parameters.MAX_KEYS - 1L) << KEY_INDEX_SHIFT);
-    }
+
 
     /** The first bits of the fingerprint. */
     static long fingerprint(long play, int bits) {
         return play >>> (Long.SIZE - bits);
     }
 
-    /** Whether two plays have one key index, and fingerprints that agree in their first bits. */
-    static boolean areOnOneKey(long first, long second, int bits) {
-        return (fingerprint(first ^ second, bits) | keyIndex(first ^ second)) == 0;
-    }
+    /** For two plays of one account, in the same form. */
+    static boolean areOnOneKey(long first, long second) { return ((first ^ second) & KEY_MASK) == 0; }
 
     static int keyIndex(long play) {
         return (int) play >>> KEY_INDEX_SHIFT & (Parameters.MAX_KEYS - 1);

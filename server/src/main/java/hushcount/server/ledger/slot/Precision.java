@@ -1,5 +1,7 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.Tree;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import java.util.stream.IntStream;
@@ -16,9 +18,10 @@ import java.util.stream.IntStream;
  * verdict does not depend on when the slot was repacked, which other listeners' events decide.
  *
  * @param heavyBits the length of a heavy listener's fingerprints
+ * @param keepsMinutes false for a daily rollup, whose charges do not depend on time. Its plays are all kept as if in the day's last minute, so a key needs only a count.
  */
-record Precision(int heavyBits, int lightPlays) {
-    private static final int LEAST_BITS = 20;
+record Precision(int heavyBits, int lightPlays, boolean keepsMinutes) {
+    static final int LEAST_BITS = 20;
 
     /** There are 2⁶ times as many fingerprints as points. A collision then costs a point or two. */
     private static final int SPARE_BITS = 6;
@@ -27,6 +30,8 @@ record Precision(int heavyBits, int lightPlays) {
     private static final int STRICT_PER_KEY = 2;
 
     private static final int STRICT_SPARE_BITS = 9;
+    /** A daily rollup's points beyond these and the main key's pay for repeats. They bring no more keys to tell apart. */
+    private static final int MOST_POINTS_FOR_DAILY_KEYS = 1 << (LEAST_BITS - SPARE_BITS);
 
     /** By key index. */
     static Precision[] of(Parameters day) {
@@ -34,25 +39,34 @@ record Precision(int heavyBits, int lightPlays) {
             throw new IllegalArgumentException("slots cannot hold a day of the first cap rule");
         }
         return IntStream.range(0, day.keys().size())
-                .mapToObj(keyIndex -> of(day.capsOf(keyIndex)))
+                .mapToObj(keyIndex -> of(day, keyIndex))
                 .toArray(Precision[]::new);
     }
 
-    private static Precision of(Caps caps) {
-        // It must be the same all day, so it suits the most that the points may rise to.
-        int points = caps.points() * caps.largestRise();
+    private static Precision of(Parameters day, int keyIndex) {
+        Caps caps = day.capsOf(keyIndex);
+        boolean keepsMinutes = day.keys().get(keyIndex).rule().publishing() != Publishing.DAILY;
+        int points = mostPoints(caps);
         if (points <= Caps.MOST_EXACT_POINTS) {
-            return new Precision(Play.FINGERPRINT_BITS, Integer.MAX_VALUE);
+            return new Precision(Play.FINGERPRINT_BITS, Integer.MAX_VALUE, keepsMinutes);
+        }
+        if (!keepsMinutes) {
+            points = Math.min(points, Math.max(MOST_POINTS_FOR_DAILY_KEYS, mostPoints(day.caps())));
         }
         int bitsOfPoints = Integer.SIZE - Integer.numberOfLeadingZeros(points - 1);
-        int bits =
-                Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
+        int bits = Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
         // With fewer plays than buckets, a compact list would consist largely of its directory.
-        return new Precision(bits, CompactList.buckets(bits));
+        return new Precision(bits, Math.min(CompactList.buckets(bits), Account.MOST_COUNTED_PLAYS - 1), keepsMinutes);
     }
 
-    /** @param account its address in a {@link Head} */
-    boolean isHeavy(long account) {
-        return Head.plays(account) > lightPlays;
-    }
+    /** A precision must be the same all day, so it suits the most that the points may rise to. */
+    private static int mostPoints(Caps caps) { return caps.points() * caps.largestRise(); }
+
+    /** Under small caps, every listener stays light. */
+    boolean hasHeavyListeners() { return lightPlays < Integer.MAX_VALUE; }
+
+    /** @param figures of an {@link Account} */
+    boolean isHeavy(long figures) { return Account.plays(figures) > lightPlays; }
+
+    int keptMinute(long play) { return keepsMinutes ? Play.minute(play) : Tree.MINUTES - 1; }
 }

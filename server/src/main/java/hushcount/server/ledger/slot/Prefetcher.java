@@ -1,133 +1,105 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.server.store.RawMemory;
 import hushcount.wire.EventColumns;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Brings all that a block of events will need into the cache, in rounds. Each round finds its addresses in the lines of
- * the round before. It avoids branches on what it reads, and so only guesses. A wrong guess changes no verdict.
+ * Brings all that a block of events will need into the cache, in rounds. Each round finds its addresses in the lines of the round
+ * before. It only guesses, and a wrong guess changes no verdict.
  */
 final class Prefetcher {
-    /** So many plays before and after a key's likely place in an exact list are fetched. */
-    private static final int EXACT_REACH = 7;
+    private final HeadLayout layout;
 
-    /** By event: the likely number of its listener. */
-    final int[] guesses = new int[SlotJudge.CAPACITY];
-
-    private final Precision[] precisions;
-    private final Lines lines = new Lines(5 * SlotJudge.CAPACITY);
-
-    // For each event that has a slot.
-    private final int[] places = new int[SlotJudge.CAPACITY];
+    // By event.
     private final Region[] regions = new Region[SlotJudge.CAPACITY];
+    private final int[] guesses = new int[SlotJudge.CAPACITY];
     private final long[] heads = new long[SlotJudge.CAPACITY];
+    /** First for the index of listeners, and then each key's fingerprinted play. */
     private final long[] hashes = new long[SlotJudge.CAPACITY];
-    private final long[] plays = new long[SlotJudge.CAPACITY];
-    private final long[] buckets = new long[SlotJudge.CAPACITY];
-    private final long[] lists = new long[SlotJudge.CAPACITY];
-    /** 0 for an exact list. */
-    private final int[] shapes = new int[SlotJudge.CAPACITY];
 
-    private int count;
+    /** The events that have a key of the index in hand. */
+    private final int[] keyed = new int[SlotJudge.CAPACITY];
 
-    Prefetcher(Precision[] precisions) {
-        this.precisions = precisions;
+    private final Lines lines = new Lines(Listeners.MOST_LINES_OF_HEAD * SlotJudge.CAPACITY);
+
+    Prefetcher(HeadLayout layout) {
+        this.layout = layout;
     }
 
-    void fetch(@Nullable Slot[] slots, EventColumns events, long[][] keyHashes) {
-        listFiltersAndIndexes(slots, events);
-        lines.fetch();
-        listHeads();
-        lines.fetch();
-        for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
-            hashKeys(keyIndex, keyHashes[keyIndex]);
-            listLists(keyIndex);
-            lines.fetch();
-            listRecentPlays();
-            listWords(keyIndex);
-            lines.fetch();
-        }
+    /** The likely number of the event's listener. Even after another block's fetch it is that of some head in this region. */
+    @SuppressWarnings("ReferenceEquality")
+    int guess(int event, Region region) {
+        return regions[event] == region ? guesses[event] : Listeners.ABSENT;
     }
 
-    private void listFiltersAndIndexes(@Nullable Slot[] slots, EventColumns events) {
-        count = 0;
+    void fetch(Slot[] slots, EventColumns events, long[][] keyHashes) {
+        listFiltersAndIndexes(slots, events); lines.fetch();
+        listHeads(events.size()); lines.fetch();
+        for (int keyIndex = 0; keyIndex < layout.keys; keyIndex++) {
+            int count = listKeyed(keyHashes[keyIndex], events.size());
+            hashKeys(keyIndex, events.listenerHashes, keyHashes[keyIndex], count);
+            listTables(keyIndex, count); if (layout.precisions[keyIndex].hasHeavyListeners()) { listDirectories(keyIndex, count); lines.fetch(); listWords(keyIndex, count); } lines.fetch(); }
+    }
+
+    private void listFiltersAndIndexes(Slot[] slots, EventColumns events) {
         for (int event = 0; event < events.size(); event++) {
-            Slot slot = slots[event];
-            if (slot != null) {
-                Region region = slot.region();
-                long listenerHash = events.listenerHashes[event];
-                places[count] = event;
-                regions[count] = region;
-                hashes[count] = Listeners.indexHash(region, listenerHash, events.listenerTags[event]);
-                region.filter.list(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
-                lines.add(region.listenerIndex.home(hashes[count++]));
+            Region region = slots[event].region();
+            long listenerHash = events.listenerHashes[event];
+            long indexHash = Listeners.indexHash(region, listenerHash, events.listenerTags[event]);
+            regions[event] = region;
+            hashes[event] = indexHash;
+            Listeners.listIndex(region, indexHash, lines); region.filter.list(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
+        }
+    }
+
+    private void listHeads(int events) {
+        for (int event = 0; event < events; event++) {
+            guesses[event] = Listeners.guess(regions[event], hashes[event]);
+            heads[event] = regions[event].head(guesses[event]);
+            Listeners.listHead(heads[event], layout.headBytes, lines);
+        }
+    }
+
+    private int listKeyed(long[] keyHashes, int events) {
+        int count = 0;
+        for (int event = 0; event < events; event++) {
+            keyed[count] = event;
+            count += Long.signum(keyHashes[event]) & 1;
+        }
+        return count;
+    }
+
+    private void hashKeys(int keyIndex, long[] listenerHashes, long[] keyHashes, int count) {
+        for (int at = 0; at < count; at++) {
+            int event = keyed[at];
+            hashes[event] = layout.fingerprinted(layout.account(heads[event], keyIndex), listenerHashes[event], Play.of(keyHashes[event], 0, 0, 0));
+        }
+    }
+
+    private void listTables(int keyIndex, int count) {
+        for (int at = 0; at < count; at++) {
+            PlayTable.list(layout.account(heads[keyed[at]], keyIndex), hashes[keyed[at]], lines);
+        }
+    }
+
+    private void listDirectories(int keyIndex, int count) {
+        int bits = layout.precisions[keyIndex].heavyBits();
+        for (int at = 0; at < count; at++) {
+            long account = layout.account(heads[keyed[at]], keyIndex);
+            int shape = Account.shape(account);
+            if (shape != 0) {
+                lines.add(CompactList.entry(Account.list(account), shape, CompactList.bucketOf(hashes[keyed[at]], bits)));
             }
         }
     }
 
-    /** Drops the events whose listeners seem to be new. */
-    private void listHeads() {
-        int known = 0;
+    private void listWords(int keyIndex, int count) {
+        int bits = layout.precisions[keyIndex].heavyBits();
         for (int at = 0; at < count; at++) {
-            Region region = regions[at];
-            int guess = Listeners.guess(region, hashes[at]);
-            guesses[places[at]] = guess;
-            Listeners.listHead(region, guess, lines);
-            places[known] = places[at];
-            regions[known] = region;
-            heads[known] = region.head(guess);
-            known += ~guess >>> (Integer.SIZE - 1);
-        }
-        count = known;
-    }
-
-    /** Also lists each key's bucket in the index of recent plays. */
-    private void hashKeys(int keyIndex, long[] keyHashes) {
-        Precision precision = precisions[keyIndex];
-        for (int at = 0; at < count; at++) {
-            int event = places[at];
-            long play = Head.fingerprinted(
-                    heads[at], precisions.length, keyIndex, Play.of(keyHashes[event], keyIndex, 0, 0));
-            long hash = RecentPlays.indexHash(guesses[event], play, precision);
-            long bucket = regions[at].playIndex.home(hash);
-            plays[at] = play;
-            hashes[at] = hash;
-            buckets[at] = bucket;
-            lines.add(bucket);
-        }
-    }
-
-    private void listLists(int keyIndex) {
-        int bits = precisions[keyIndex].heavyBits();
-        for (int at = 0; at < count; at++) {
-            long account = Head.account(heads[at], keyIndex);
-            long list = regions[at].list(account);
-            int size = Head.listSize(account);
-            lists[at] = list;
-            if (Head.hasCompactList(account)) {
-                shapes[at] = size;
-                lines.add(CompactList.entry(list, size, CompactList.bucketOf(plays[at], bits)));
-            } else {
-                shapes[at] = 0;
-                int place = ExactList.likelyPlace(size, plays[at]);
-                lines.add(ExactList.address(list, Math.max(0, place - EXACT_REACH)));
-                lines.add(ExactList.address(list, place));
-                lines.add(ExactList.address(list, Math.min(size, place + EXACT_REACH)));
-            }
-        }
-    }
-
-    private void listRecentPlays() {
-        for (int at = 0; at < count; at++) {
-            RecentPlays.listRecord(regions[at], buckets[at], hashes[at], lines);
-        }
-    }
-
-    private void listWords(int keyIndex) {
-        int bits = precisions[keyIndex].heavyBits();
-        for (int at = 0; at < count; at++) {
-            if (shapes[at] != 0) {
-                CompactList.listWords(lists[at], shapes[at], bits, plays[at], lines);
+            long account = layout.account(heads[keyed[at]], keyIndex);
+            int shape = Account.shape(account);
+            if (shape != 0) {
+                CompactList.listWords(Account.list(account), shape, bits, hashes[keyed[at]], lines);
             }
         }
     }

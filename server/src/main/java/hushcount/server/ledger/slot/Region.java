@@ -5,183 +5,148 @@ import hushcount.server.store.RawMemory;
 import java.lang.foreign.MemorySegment;
 
 /**
- * A slot's memory, and where each part of it lies. The parts refer to each other by offsets and numbers, never by
- * addresses, so the bytes in use are the slot's image.
+ * An open slot's memory.
  *
  * <pre>
- * header | id filter | lists | heads | index of listeners | index of recent plays | recent plays
+ * a head of zeros | the image's records | the image's id filter | all that has been allocated since
  * </pre>
  *
- * The filter and the lists are most of a slot, and as a rule keep their size until it is repacked into another region. The other
- * parts grow into address space that is reserved behind them, and takes no memory until it is used.
+ * New heads, tables and layers of the filter are taken from address space that is reserved behind the image, and takes no memory
+ * until it is used. A table that has been outgrown serves the next account that needs one of its size. Nothing else is freed,
+ * since each checkpoint leads to a new region.
  */
 final class Region implements AutoCloseable {
-    static final int HEADER_BYTES = 2 * RawMemory.LINE_BYTES;
+    static final int IMAGE_OFFSET = HeadLayout.MOST_HEAD_BYTES;
 
     /** More than a slot grows by between two checkpoints, since moving it costs a copy and fresh pages. */
     private static final int RESERVED_GROWTH = 5;
 
     private static final int LEAST_RESERVE_BYTES = 1 << 16;
-    private static final int LARGE_BYTES = 2 * HugePages.BYTES;
+    
     private static final int PAGE_BYTES = 4096;
+    
 
-    final int keys;
-    final int headBytes;
+    final HeadLayout layout;
     final IdFilter filter;
-    final NumberIndex listenerIndex = new NumberIndex();
-    final NumberIndex playIndex = new NumberIndex();
 
-    // The parts' addresses. They change when the region grows.
-    long lists;
-    long heads;
-    long recentPlays;
+    /** The address of the index of {@link Listeners}. */
+    long index;
 
-    long listBytes;
+    int indexBits;
     int listeners;
-    /** How many listeners the heads and their index have room for. */
-    int listenerRoom;
-
     /**
      * Producers choose listeners' hashes, and without this could put them all into one place in the index. It is taken
      * from the first key's hash, whose secret only servers have.
      */
     long salt;
 
-    int plays;
-    /** How many of the recent plays are in their index, and how many it has room for. */
-    int indexedPlays;
-
-    int playRoom;
-    /** How many recent plays the last repacking took in. About as many will come before the next. */
-    int expectedPlays;
+    /** By size bits, the offset of a free table or 0. Each is empty, but for the next one's offset in its first cell. */
+    private final long[] freeTables = new long[Integer.SIZE];
 
     private HugePages pages;
-    private long limit;
+    private long start;
+    private long usedBytes;
+    /** Of the largest table, the index included. */
+    private int largestBits;
+    /** While no more is used, the reserve holds all that one effect may allocate. */
+    private long safeBytes;
 
-    /** Takes over pages that hold zeros or an image. The caller sets the sizes of the parts, and then calls {@link #locate}. */
-    Region(HugePages pages, int keys, IdFilter filter) {
+    /** Takes over pages that hold such an image, or its records and filter, with zeros before and after. */
+    Region(HugePages pages, HeadLayout layout, ImageTrailer image) {
         this.pages = pages;
-        this.keys = keys;
-        this.headBytes = Head.bytes(keys);
-        this.filter = filter;
-        locate();
+        this.layout = layout;
+        start = pages.memory().address();
+        filter = new IdFilter(image.filter(), start + IMAGE_OFFSET + image.filterOffset());
+        usedBytes = IMAGE_OFFSET + image.imageBytes();
+        salt = image.salt();
+        largestBits = Math.max(PlayTable.DOUBLING_SIZE_BITS, image.largestSizeBits());
     }
 
-    /** A region without listeners, which has room for so many bytes after its filter. */
-    static Region empty(int keys, IdFilter filter, long furtherBytes) {
-        long bytes = HEADER_BYTES + filter.bytes();
-        return new Region(reserve(bytes + furtherBytes, bytes), keys, filter);
-    }
-
-    /** @param usedBytes how many are sure to be used, so that huge pages waste little on them */
-    static HugePages reserve(long mostBytes, long usedBytes) {
-        return new HugePages(RESERVED_GROWTH * mostBytes + LEAST_RESERVE_BYTES, usedBytes);
-    }
-
-    /** Lets a large region grow by huge pages. They cost less time than small ones, and waste a megabyte on average. */
-    void growInHugePages() {
-        if (usedBytes() >= LARGE_BYTES) {
-            pages.preferHugePages();
-        }
-    }
-
-    /** Works out the parts' addresses from their sizes. */
-    void locate() {
-        limit = start() + pages.memory().byteSize();
-        filter.place(start() + HEADER_BYTES);
-        lists = filter.start() + filter.bytes();
-        heads = RawMemory.roundUp(lists + listBytes, RawMemory.LINE_BYTES);
-        listenerIndex.place(RawMemory.roundUp(head(listenerRoom), RawMemory.LINE_BYTES), listenerRoom);
-        playIndex.place(listenerIndex.end(), playRoom);
-        recentPlays = playIndex.end();
+    /** For an image of that size. Only the part that is sure to be used gets huge pages. */
+    static HugePages reserve(long imageBytes) {
+        return new HugePages(RESERVED_GROWTH * imageBytes + LEAST_RESERVE_BYTES, IMAGE_OFFSET + imageBytes);
     }
 
     long start() {
-        return pages.memory().address();
+        return start;
     }
 
-    long head(int listener) {
-        return heads + (long) headBytes * listener;
+    long head(int number) {
+        return start + (long) Long.BYTES * number;
     }
 
-    long list(long account) {
-        return lists + Head.listOffset(account);
-    }
-
-    long recentPlay(int number) {
-        return recentPlays + (long) RecentPlays.RECORD_BYTES * number;
-    }
-
-    long usedBytes() {
-        return recentPlay(plays) - start();
+    int numberOf(long head) {
+        return Math.toIntExact((head - start) / Long.BYTES);
     }
 
     /** The memory that the system has had to provide. */
     long residentBytes() {
-        return RawMemory.roundUp(usedBytes(), PAGE_BYTES);
+        return RawMemory.roundUp(usedBytes,  PAGE_BYTES);
     }
 
     MemorySegment used() {
-        return pages.memory().asSlice(0, usedBytes());
+        return pages.memory().asSlice(0, usedBytes);
     }
 
-    /** Says that the memory up to this address will be filled. */
-    void expectUseUpTo(long address) {
-        pages.preferHugePages(address - start());
-    }
-
-    void makeRoomForPlays(int count) {
-        if (recentPlay(plays + count) > limit) {
-            moveToNewPages(usedBytes(), recentPlay(plays + count) - start());
+    /** The region may move, after which no address holds. It then stays where it is until one effect has been applied. */
+    void makeRoomForEffect() {
+        if (usedBytes > safeBytes || filter.room <= 0) {
+            prepareForEffect();
         }
     }
 
-    void makeRoomForIds(int count) {
-        while (filter.room < count) {
-            long oldBytes = usedBytes();
-            long oldOffset = lists - start();
-            filter.addLayer();
-            moveEnd(oldBytes, oldOffset);
-            RawMemory.clear(start() + oldOffset, lists - start() - oldOffset);
+    private void prepareForEffect() {
+        if (filter.room <= 0) {
+            filter.addLayer(this);
+        }
+        // At worst the index and each of the listener's tables double.
+        long mostOfEffect = layout.headBytes + (layout.keys + 1) * Cells.bytes(largestBits + 1);
+        makeRoom(mostOfEffect);
+        safeBytes = pages.memory().byteSize() - mostOfEffect;
+        
+    }
+
+
+
+    /** Makes sure that so much can be allocated. The region may move. */
+    void makeRoom(long bytes) {
+        if (usedBytes + bytes > pages.memory().byteSize()) {
+            HugePages larger = new HugePages(RESERVED_GROWTH * usedBytes + bytes, usedBytes);
+            long distance = larger.memory().address() - start;
+            RawMemory.copy(start, start + distance, usedBytes);
+            pages.close();
+            pages = larger;
+            start += distance;
+            index += distance;
+            filter.moveBy(distance);
         }
     }
 
-    /** Enlarges the heads, and leaves their index empty. */
-    void growListeners(int room) {
-        long oldBytes = usedBytes();
-        long oldOffset = listenerIndex.end() - start();
-        listenerRoom = room;
-        moveEnd(oldBytes, oldOffset);
-        listenerIndex.clear();
+    /** The address of so many zeros, a multiple of 8. The caller has made room. */
+    long allocate(long bytes) {
+        usedBytes += bytes;
+        return start + usedBytes - bytes;
     }
 
-    /** Enlarges the index of recent plays, and leaves it empty. */
-    void growPlayIndex(int room) {
-        long oldBytes = usedBytes();
-        long oldOffset = recentPlays - start();
-        playRoom = room;
-        moveEnd(oldBytes, oldOffset);
-        playIndex.clear();
-        indexedPlays = 0;
-    }
-
-    /** After a part has grown, moves all that lay from an offset on to the region's new end. */
-    private void moveEnd(long oldBytes, long oldOffset) {
-        locate();
-        if (recentPlay(plays) > limit) {
-            moveToNewPages(oldBytes, usedBytes());
-        } else {
-            expectUseUpTo(recentPlay(plays));
+    /** The same for an empty table of {@link Cells}. */
+    long allocateCells(int sizeBits) {
+        if (freeTables[sizeBits] != 0) {
+            long table = start + freeTables[sizeBits];
+            freeTables[sizeBits] = RawMemory.getLong(table);
+            RawMemory.putLong(table, 0);
+            return table;
         }
-        RawMemory.copy(start() + oldOffset, recentPlay(plays) - (oldBytes - oldOffset), oldBytes - oldOffset);
+        if (sizeBits > largestBits) {
+            largestBits = sizeBits;
+            safeBytes = 0;
+        }
+        return allocate(Cells.bytes(sizeBits));
     }
 
-    private void moveToNewPages(long oldBytes, long neededBytes) {
-        HugePages larger = reserve(neededBytes, neededBytes);
-        RawMemory.copy(start(), larger.memory().address(), oldBytes);
-        pages.close();
-        pages = larger;
-        locate();
+    /** Takes back a table that is empty. */
+    void freeCells(long table, int sizeBits) {
+        RawMemory.putLong(table, freeTables[sizeBits]);
+        freeTables[sizeBits] = table - start;
     }
 
     @Override

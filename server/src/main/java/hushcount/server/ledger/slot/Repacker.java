@@ -1,233 +1,243 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapAudit;
-import hushcount.privacy.PlayHistory;
+import hushcount.server.store.NativeMemory;
 import hushcount.server.store.RawMemory;
 import hushcount.wire.HashRange;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies some of a region's listeners into a new region, with their recent plays merged into their lists.
+ * Makes a slot's next image from its last one and the effects since. It merges two sequences that are in the order of their listeners, so it needs no
+ * open slot and no index. The {@link RecordWriter} audits the effects on the way.
  *
- * <p>It audits those plays on the way. Each list starts with an account that only audits have charged, so a copy works
- * out every listener's whole day by itself, whatever cap states the leader logged. The audit sees fingerprints at least as
- * long, and minutes no later, than the judge did. So it never charges more than a correct judge.
+ * <p>Give it the image, if there is one, and all effects. Then {@link #write} the range, or its parts in their order.
  */
-final class Repacker {
-    /** What a touched list may need beyond 8 bytes for each new play: its start, and padding. */
-    private static final int LIST_OVERHEAD_BYTES = 24;
-
-    private final Region from;
-    private final Precision[] precisions;
-    private final NewPlays[] newPlays;
-    private final PlayHistory history = new PlayHistory();
-    /** By the bits of their fingerprints. A day with small caps needs none. */
-    private final Map<Integer, CompactListWriter> writers = new HashMap<>();
-
-    /** The numbers of the listeners to keep. */
-    private final int[] kept;
-    /** The recent plays by account, each account's in their order of arrival. */
-    private final long[] plays;
-    /** By account, where its recent plays start. An account's number is {@code listener * keys + keyIndex}. */
-    private final int[] starts;
-
-    /** The offsets of old lists that stay as they are, and that are still to be copied. */
-    private long stretchStart;
-
-    private long stretchEnd;
-
-    Repacker(Calibration calibration, Precision[] precisions, Region from, HashRange part) {
-        this.from = from;
-        this.precisions = precisions;
-        this.newPlays = IntStream.range(0, from.keys)
-                .mapToObj(keyIndex -> new NewPlays(new CapAudit(calibration, keyIndex)))
-                .toArray(NewPlays[]::new);
-        this.kept = IntStream.range(0, from.listeners)
-                .filter(listener -> part.contains(Head.hash(from.head(listener))))
-                .toArray();
-        this.plays = new long[from.plays];
-        this.starts = new int[from.listeners * from.keys + 2];
-        groupPlays();
+public final class Repacker implements AutoCloseable {
+    /** Takes an image in pieces, each of which is only valid during the call. */
+    public interface ImageSink {
+        void write(MemorySegment piece) throws IOException;
     }
 
-    /** A counting sort. Each account's cursor is the entry after its own, and so ends as the next account's start. */
-    private void groupPlays() {
-        for (int number = 0; number < plays.length; number++) {
-            starts[accountOf(number) + 2]++;
-        }
-        for (int account = 2; account < starts.length; account++) {
-            starts[account] += starts[account - 1];
-        }
-        for (int number = 0; number < plays.length; number++) {
-            plays[starts[accountOf(number) + 1]++] = RecentPlays.play(from, number);
-        }
+    /** Takes the effects' ids, by listener and in the order of the listeners' hashes. */
+    public interface IdSink {
+        void beginListener(long hash, int tag, int ids);
+
+        void add(long id, int mark);
     }
 
-    private int accountOf(int number) {
-        return RecentPlays.listener(from, number) * from.keys + Play.keyIndex(RecentPlays.play(from, number));
-    }
+    /** Records are handed on in pieces of about this size, while they are still in the processor's cache. */
+    private static final int PIECE_BYTES = 128 << 10;
+    /** So many ids' lines of the filter are fetched together. */
+    private static final int IDS_A_BATCH = 256;
 
-    /** The new region's filter has these sizes, and no bits set. */
-    Region repack(IdFilter filter) throws AuditException {
-        // Some room for new listeners spares the first of them a move of the index.
-        int listenerRoom = kept.length + kept.length / 8;
-        long listenerBytes = (long) from.headBytes * listenerRoom + NumberIndex.bytesFor(listenerRoom);
-        long mostListBytes = mostListBytes();
-        Region to = Region.empty(from.keys, filter, mostListBytes + listenerBytes);
+    private final Calibration calibration;
+    private final HeadLayout layout;
+    private final HashRange range;
+    private final RecordWriter recordWriter;
+    private final Workspace workspace;
+    private final SortedTail tail;
+    private final long[] idHashes = new long[IDS_A_BATCH];
+    private final Lines idLines = new Lines(IDS_A_BATCH); private int waitingIds;
+
+    private Records oldRecords;
+    private long salt;
+    private int oldListeners;
+    /** Of the next image. */
+    private @Nullable IdFilter filter;
+
+    private MemorySegment piece = MemorySegment.NULL;
+    private long pieceBytes;
+    private long handedOnBytes;
+    private boolean closed;
+
+    /** @param mostEffectBytes of all effects that will be added, also those outside the range */
+    public Repacker(Calibration calibration, HashRange range, long mostEffectBytes) {
+        this.calibration = calibration;
+        this.range = range;
+        layout = new HeadLayout(calibration.parameters());
+        recordWriter = new RecordWriter(calibration, layout);
+        oldRecords = new Records(layout, 0, 0);
+        workspace = Workspace.take();
         try {
-            to.expectUseUpTo(to.lists + mostListBytes + listenerBytes);
-            // The heads will follow the lists, whose size is not known yet. They wait behind the most that those can
-            // take.
-            long waitingHeads = to.lists + mostListBytes;
-            copyHeads(waitingHeads);
-            for (int listener = 0; listener < kept.length; listener++) {
-                copyLists(kept[listener], waitingHeads + (long) to.headBytes * listener, to);
-            }
-            finishStretch(to);
-            to.listeners = kept.length;
-            to.listenerRoom = listenerRoom;
-            to.expectedPlays = (int) ((long) plays.length * kept.length / Math.max(1, from.listeners));
-            to.salt = from.salt;
-            to.locate();
-            RawMemory.copy(waitingHeads, to.heads, (long) to.headBytes * kept.length);
-            to.listenerIndex.clear();
-            to.playIndex.clear();
-            Listeners.indexAll(to);
-            return to;
-        } catch (AuditException | RuntimeException e) {
-            to.close();
+            tail = new SortedTail(range, layout.keys, mostEffectBytes, workspace.tail);
+        } catch (OutOfMemoryError e) {
+            workspace.close();
             throw e;
         }
     }
 
-    private long mostListBytes() {
-        long bytes = 0;
-        for (int listener : kept) {
-            for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
-                long account = Head.account(from.head(listener), keyIndex);
-                int number = listener * from.keys + keyIndex;
-                int added = starts[number + 1] - starts[number];
-                bytes += Head.listBytes(account, precisions[keyIndex])
-                        + (added == 0 ? 0 : LIST_OVERHEAD_BYTES + (long) Long.BYTES * added);
-                if (added > 0 && precisions[keyIndex].isHeavy(account)) {
-                    bytes += CompactList.bytes(CompactList.shape(0, true), precisions[keyIndex].heavyBits());
-                }
-            }
-        }
-        return bytes;
+    /** The image may be of a wider range. Its filter goes into the next image, unless {@link #beginFilter} comes first. */
+    public void readImage(long imageBytes, ImageSource from) throws IOException {
+        requireOpen();
+        MemorySegment image = workspace.image.take(imageBytes);
+        from.fill(image);
+        ImageTrailer trailer = ImageTrailer.readFrom(image, layout.keys);
+        oldRecords = new Records(layout, image.address(), trailer.recordBytes());
+        filter = new IdFilter(trailer.filter(), image.address() + trailer.filterOffset());
+        oldListeners = trailer.listeners();
+        salt = trailer.salt(); recordWriter.noteSizeBits(trailer.largestSizeBits());
     }
 
-    private void copyHeads(long address) {
-        for (int first = 0, end = 1; first < kept.length; first = end++) {
-            while (end < kept.length && kept[end] == kept[end - 1] + 1) {
-                end++;
-            }
-            RawMemory.copy(
-                    from.head(kept[first]),
-                    address + (long) from.headBytes * first,
-                    (long) from.headBytes * (end - first));
+    /** Takes effects in the log's order, and skips those of listeners outside the range. */
+    public void add(Effects effects) {
+        requireOpen();
+        tail.add(effects);
+        if (salt == 0 && effects.length() > 0) {
+            salt = effects.play(effects.offset() + Effects.CHANGES);
         }
     }
 
-    /** The head is a copy that still points into the old lists. Afterwards it points into the new ones. */
-    private void copyLists(int listener, long head, Region to) throws AuditException {
-        int firstAccount = listener * from.keys;
-        if (starts[firstAccount] == starts[firstAccount + from.keys]) {
-            extendStretch(head, to);
-            return;
-        }
-        finishStretch(to);
-        for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
-            long account = Head.account(head, keyIndex);
-            if (starts[firstAccount + keyIndex] == starts[firstAccount + keyIndex + 1]) {
-                RawMemory.copy(
-                        from.list(account), to.lists + to.listBytes, Head.listBytes(account, precisions[keyIndex]));
-                Head.moveList(account, to.listBytes);
-            } else {
-                merge(account, keyIndex, firstAccount + keyIndex, to);
-            }
-            if (!shareEqualList(head, keyIndex, to)) {
-                to.listBytes += Head.listBytes(account, precisions[keyIndex]);
-            }
+    public long effects() {
+        return tail.effects();
+    }
+
+    /** That of the last effect, or 0. */
+public int lastMinute() { return tail.lastMinute(); }
+
+public double meanMinute() { return tail.meanMinute(); }
+
+    /** Of the image and the effects together. There may be many more. */
+    public int fewestListeners() {
+        return Math.max(oldListeners, tail.fewestListeners());
+    }
+
+    /** Whether the image has a filter that takes the effects' ids, and then so many more. */
+    public boolean hasRoomForIds(long count) {
+        return filter != null && filter.room >= effects() + count;
+    }
+
+    /** Gives the next image an empty filter for so many ids. The caller must {@link #rememberId} all that came before the effects. */
+    public void beginFilter(long ids) {
+        requireOpen();
+        IdFilter.Size size = IdFilter.Size.of(calibration, ids);
+        filter = new IdFilter(size, workspace.filter.take(size.bytes()).fill((byte) 0).address());
+    }
+
+    public void rememberId(long listenerHash, long id) {
+        idHashes[waitingIds++] = IdFilter.hash(listenerHash, id);
+        if (waitingIds == IDS_A_BATCH) {
+            addWaitingIds();
         }
     }
 
     /**
-     * Takes the lists of a listener without recent plays as they are. Lists lie in their listeners' order, so neighbours'
-     * are copied together.
+     * Writes the image of a part of the range, which starts where the last part ended.
+     *
+     * @throws AuditException if the part's effects break the caps, charge too little, or have wrong samples
      */
-    private void extendStretch(long head, Region to) {
-        for (int keyIndex = 0; keyIndex < from.keys; keyIndex++) {
-            long account = Head.account(head, keyIndex);
-            long offset = Head.listOffset(account);
-            if (Head.listSize(account) == 0) {
-                Head.moveList(account, 0);
-                continue;
-            }
-            if (offset > stretchEnd) {
-                finishStretch(to);
-                stretchStart = offset;
-            }
-            // A list that two accounts share is in the stretch already.
-            stretchEnd = Math.max(stretchEnd, offset + Head.listBytes(account, precisions[keyIndex]));
-            Head.moveList(account, to.listBytes + offset - stretchStart);
+    public void write(HashRange part, ImageSink image, IdSink ids) throws IOException {
+        requireOpen();
+        if (!range.contains(part.first()) || !range.contains(part.last())) {
+            throw new IllegalArgumentException(part + " is not within " + range);
+        }
+        handedOnBytes = 0;
+        oldRecords.skipBefore(part.first());
+        int listeners = 0;
+        while (tail.nextListenerThrough(part.last())) {
+            long idle = oldRecords.address();
+            listeners += skipToListener() + 1;
+            copyRecordsFrom(idle, image);
+            repackListener(image);
+            passIds(ids);
+        }
+        long idle = oldRecords.address();
+        listeners += oldRecords.skipThrough(part.last());
+        copyRecordsFrom(idle, image);
+        handOn(image);
+        finishImage(listeners, image);
+    }
+
+    /** In place of {@link #write}, for the whole range. It throws as that would, and makes nothing. */
+    public void audit() throws IOException {
+        requireOpen();
+        while (tail.nextListenerThrough(range.last())) {
+            var _ = skipToListener();
+            repackListener(_ -> {});
         }
     }
 
-    private void finishStretch(Region to) {
-        if (stretchEnd > stretchStart) {
-            RawMemory.copy(from.lists + stretchStart, to.lists + to.listBytes, stretchEnd - stretchStart);
-            to.listBytes += stretchEnd - stretchStart;
-            stretchStart = stretchEnd;
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            filter = null;
+            workspace.close();
         }
     }
 
-    /** Points an account at an earlier one's list if that has the same bytes as its own, and says whether it did. */
-    private boolean shareEqualList(long head, int keyIndex, Region to) {
-        long account = Head.account(head, keyIndex);
-        for (int earlier = 0; earlier < keyIndex; earlier++) {
-            long other = Head.account(head, earlier);
-            if (Head.listBytes(other, precisions[earlier]) == Head.listBytes(account, precisions[keyIndex])
-                    && RawMemory.areEqual(
-                            to.list(other), to.list(account), Head.listBytes(account, precisions[keyIndex]))) {
-                Head.moveList(account, Head.listOffset(other));
-                return true;
-            }
-        }
-        return false;
+    private int skipToListener() {
+        return oldRecords.skipBefore(SortedTail.hash(tail.effect(0)), SortedTail.tag(tail.effect(0)));
     }
 
-    private void merge(long account, int keyIndex, int number, Region to) throws AuditException {
-        Precision precision = precisions[keyIndex];
-        NewPlays news = newPlays[keyIndex];
-        long old = from.list(account);
-        long list = to.lists + to.listBytes;
-        int oldSize = Head.listSize(account);
-        boolean compact = Head.hasCompactList(account);
-        news.load(plays, starts[number], starts[number + 1], compact ? precision.heavyBits() : Play.FINGERPRINT_BITS);
-        int size = oldSize + news.count();
-        if (compact) {
-            size = writerFor(precision)
-                    .merge(old, oldSize, Head.reference(account), news, list, Head.latestMinute(account));
-        } else {
-            ExactList.merge(old, oldSize, news, history, list);
+    private void copyRecordsFrom(long first, ImageSink image) throws IOException {
+        long bytes = oldRecords.address() - first;
+        if (bytes > PIECE_BYTES) {
+            handOn(image);
+            image.write(NativeMemory.ALL.asSlice(first, bytes));
+            handedOnBytes += bytes;
+        } else if (bytes > 0) {
+            RawMemory.copy(first, roomFor(bytes, image), bytes);
+            pieceBytes += bytes;
         }
-        long audited = news.charge(oldSize == 0 ? 0 : RawMemory.getLong(old));
-        if (!CapAudit.isCoveredBy(audited, Head.capState(account))) {
-            throw new AuditException("the ledger's log charges a listener less than its events cost");
-        }
-        RawMemory.putLong(list, audited);
-        if (!compact && precision.isHeavy(account)) {
-            compact = true;
-            size = writerFor(precision).convert(list, size, Head.latestMinute(account));
-        }
-        Head.setList(account, to.listBytes, compact, size);
     }
 
-    private CompactListWriter writerFor(Precision precision) {
-        return writers.computeIfAbsent(precision.heavyBits(), CompactListWriter::new);
+    private void repackListener(ImageSink image) throws IOException {
+        long old = oldRecords.address();
+        if (oldRecords.isAt(SortedTail.hash(tail.effect(0)), SortedTail.tag(tail.effect(0)))) {
+            oldRecords.skip();
+        }
+        long oldBytes = oldRecords.address() - old;
+        long record = roomFor(recordWriter.mostBytes(oldBytes, tail.count()), image);
+        pieceBytes += recordWriter.write(oldBytes == 0 ? RecordWriter.NO_RECORD : old, tail, record);
+    }
+
+    private void passIds(IdSink ids) {
+        long hash = SortedTail.hash(tail.effect(0));
+        ids.beginListener(hash, SortedTail.tag(tail.effect(0)), tail.count());
+        for (int number = 0; number < tail.count(); number++) {
+            long effect = tail.effect(number);
+            long id = RawMemory.getLong(effect, Effects.ID);
+            ids.add(id, Effects.markOf(RawMemory.getLong(effect, Effects.CHANGES)));
+            rememberId(hash, id);
+        }
+    }
+
+    private void addWaitingIds() {
+        Objects.requireNonNull(filter, "the image has no filter").addAll(idHashes, waitingIds, idLines);
+        waitingIds = 0;
+    }
+
+    private void finishImage(int listeners, ImageSink image) throws IOException {
+        addWaitingIds();
+        IdFilter full = Objects.requireNonNull(filter);
+        var trailer = new ImageTrailer(layout.keys, handedOnBytes, listeners, recordWriter.largestSizeBits(), salt, full.size());
+        image.write(MemorySegment.ofArray(new byte[(int) (trailer.filterOffset() - handedOnBytes)]));
+        image.write(full.firstLayer());
+        image.write(trailer.encode());
+    }
+
+    /** The address at which so many bytes can follow the piece's records. */
+    private long roomFor(long bytes, ImageSink image) throws IOException {
+        if (pieceBytes > PIECE_BYTES || pieceBytes + bytes > piece.byteSize()) {
+            handOn(image);
+            piece = workspace.output.take(Math.max(bytes, 4L * PIECE_BYTES));
+        }
+        return piece.address() + pieceBytes;
+    }
+
+    private void handOn(ImageSink image) throws IOException {
+        image.write(piece.asSlice(0, pieceBytes));
+        handedOnBytes += pieceBytes;
+        pieceBytes = 0;
+    }
+
+    /** Another repacker may have the workspace by now. */
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("the repacker is closed");
+        }
     }
 }

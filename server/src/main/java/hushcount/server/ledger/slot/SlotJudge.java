@@ -23,25 +23,21 @@ public final class SlotJudge {
 
     private final Admission admission;
     private final SampleAudit sampleAudit;
-    private final Precision[] precisions;
+    private final HeadLayout layout;
     private final Prefetcher prefetcher;
-    private final int effectBytes;
+    
     private final PlayHistory history = new PlayHistory();
-    /** By key index, the event's {@link Play} as its effect would hold it. */
-    private final long[] plays;
-
     private final int[] priceSteps;
+    // By key index, for the keys whose earlier plays have been read: the play's cell and place in the listener's table.
+    private final long[] soughtCells;
+    private final long[] places;
 
     private int countedKeys;
 
     public SlotJudge(Calibration calibration) {
         admission = new Admission(calibration);
         sampleAudit = new SampleAudit(calibration);
-        precisions = Precision.of(calibration.parameters());
-        prefetcher = new Prefetcher(precisions);
-        effectBytes = EffectLayout.of(calibration).size();
-        plays = new long[precisions.length];
-        priceSteps = new int[precisions.length];
+        layout = new HeadLayout(calibration.parameters()); prefetcher = new Prefetcher(layout); priceSteps = new int[layout.keys]; soughtCells = new long[layout.keys]; places = new long[layout.keys];
     }
 
     /**
@@ -62,30 +58,23 @@ public final class SlotJudge {
         admission.offered = isResend ? rollups & ~admission.standingAlone : rollups;
     }
 
-    /** Gives {@link Slot#mayHaveId} for each event of a block, and false for one without a slot. */
-    public static void screen(@Nullable Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
-        Lines lines = new Lines(IdFilter.MOST_LISTED_LINES * events.size());
-        for (int event = 0; event < events.size(); event++) {
-            Slot slot = slotOfEvent[event];
-            if (slot != null) {
-                slot.region()
-                        .filter
-                        .list(IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]), lines);
-            }
-        }
-        lines.fetch();
-        for (int event = 0; event < events.size(); event++) {
-            Slot slot = slotOfEvent[event];
-            mayHaveId[event] = slot != null && slot.mayHaveId(events.listenerHashes[event], events.fingerprints[event]);
+    /** Gives {@link Slot#mayHaveId} for each event of a block. */
+    public static void screen(Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
+        Lines lines = new Lines(2 * events.size()); long[] hashes = new long[events.size()];
+        for (int event = 0; event < hashes.length; event++) {
+            hashes[event] = IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]);
+        slotOfEvent[event].region().filter.list(hashes[event], lines); } lines.fetch();
+        for (int event = 0; event < hashes.length; event++) {
+            mayHaveId[event] = slotOfEvent[event].region().filter.mayHave(hashes[event]);
         }
     }
 
     /**
      * Fetches the memory that a block's events will need, all at once. {@link #judge} is right without it, but slower.
      *
-     * @param keyHashes from a {@link FieldHasher}: by key index, and then by event
-     */
-    public void prepare(@Nullable Slot[] slotOfEvent, EventColumns events, long[][] keyHashes) {
+     * @param keyHashes from a {@link FieldHasher}: by key index, and then by event. Nothing is fetched for a hash of 0.
+*/
+public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes) {
         prefetcher.fetch(slotOfEvent, events, keyHashes);
     }
 
@@ -111,18 +100,15 @@ public final class SlotJudge {
             Admission.Sink sink,
             ByteWriter effects) {
         long hash = events.listenerHashes[event];
-        int tag = events.listenerTags[event];
         long id = events.fingerprints[event];
-        if (slot.hasOnlyIds()
-                || slot.precisions.length != precisions.length
-                || !slot.range().contains(hash)) {
+        Region region = slot.region();
+        if (slot.hasOnlyIds() || !region.layout.isShapedAs(layout) || !slot.range().contains(hash)) {
             throw new IllegalArgumentException("the slot does not hold this event's listener and day");
         }
-        Region region = slot.region();
-        int listener = turnTo(slot, events, event, keyHashes, minuteOfDay);
-        readHistory(region, listener, 0);
+        long head = turnTo(region, events, event);
+        readHistory(head, hash, 0, playOf(keyHashes, 0, event, minuteOfDay));
         if (hasRoom && countIfPlainFirstPlay(minuteOfDay, id, hash)) {
-            record(slot, listener, hash, tag, id, effects);
+            record(region, head, events, event, keyHashes, minuteOfDay, false, effects);
             return Verdict.COUNTED;
         }
         admission.preferred = preferred;
@@ -130,7 +116,7 @@ public final class SlotJudge {
         CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, id);
         boolean fits = fit == CapRule.Fit.FITS;
         int alone = admission.offered & admission.standingAlone;
-        readRollups(region, listener, fits ? admission.offered : alone, minuteOfDay);
+        readRollups(head, hash, fits ? admission.offered : alone, keyHashes, event, minuteOfDay);
         boolean isSampled = !fits && !wasTallied && admission.samplesRefusal(minuteOfDay, id);
         if (!fits && !isSampled && admission.fitting(alone, minuteOfDay, id) == 0) {
             return verdictFor(fit);
@@ -144,7 +130,7 @@ public final class SlotJudge {
             admission.sampleRefusal(minuteOfDay, id, sink);
         }
         countedKeys |= admission.countOn(alone, minuteOfDay, id);
-        record(slot, listener, hash, tag, id, effects);
+        record(region, head, events, event, keyHashes, minuteOfDay, true, effects);
         return verdictFor(fit);
     }
 
@@ -162,44 +148,37 @@ public final class SlotJudge {
             int minuteOfDay,
             boolean wasCounted,
             ByteWriter effects) {
-        int listener = turnTo(slot, events, event, keyHashes, minuteOfDay);
+        long head = turnTo(slot.region(), events, event);
         int rollups = wasCounted ? admission.offered : admission.offered & admission.standingAlone;
-        readRollups(slot.region(), listener, rollups, minuteOfDay);
+        readRollups(head, events.listenerHashes[event], rollups, keyHashes, event, minuteOfDay);
         countedKeys = admission.countOn(rollups, minuteOfDay, events.fingerprints[event]);
         if (countedKeys != 0) {
-            record(
-                    slot,
-                    listener,
-                    events.listenerHashes[event],
-                    events.listenerTags[event],
-                    events.fingerprints[event],
-                    effects);
+            record(slot.region(), head, events, event, keyHashes, minuteOfDay, true, effects);
         }
     }
 
-    /** Loads the event's plays and its listener's cap states, and returns the listener's number. */
-    private int turnTo(Slot slot, EventColumns events, int event, long[][] keyHashes, int minuteOfDay) {
-        Region region = slot.region();
-        int listener = Listeners.find(
-                region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guesses[event]);
-        if (listener != Listeners.ABSENT) {
-            slot.makeSearchable();
-        }
-        for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
-            plays[keyIndex] = Play.of(keyHashes[keyIndex][event], keyIndex, minuteOfDay, priceSteps[keyIndex]);
-            admission.capStates[keyIndex] =
-                    listener == Listeners.ABSENT ? 0 : Head.capState(Head.account(region.head(listener), keyIndex));
+    /** Loads the listener's cap states, and returns its head. A new listener's is the region's head of zeros. */
+    private long turnTo(Region region, EventColumns events, int event) {
+        region.makeRoomForEffect();
+        long head = region.head(Listeners.find(region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guess(event, region)));
+        // The main key stands apart, since most days have no other, and setting up a loop costs as much as its body.
+        admission.capStates[0] = Account.capState(layout.account(head, 0));
+        for (int rollup = 1; rollup < layout.keys; rollup++) {
+            admission.capStates[rollup] = Account.capState(layout.account(head, rollup));
         }
         countedKeys = 0;
-        return listener;
+        return head;
     }
 
-    private void readRollups(Region region, int listener, int rollups, int minuteOfDay) {
-        for (int rollup = 1; rollup < plays.length; rollup++) {
-            if ((rollups >>> rollup & 1) != 0) {
-                readHistory(region, listener, rollup);
-                admission.setPlays(rollup, history, minuteOfDay, priceSteps[rollup]);
-            }
+    private long playOf(long[][] keyHashes, int keyIndex, int event, int minuteOfDay) {
+        return Play.of(keyHashes[keyIndex][event], keyIndex, minuteOfDay, priceSteps[keyIndex]);
+    }
+
+    private void readRollups(long head, long hash, int rollups, long[][] keyHashes, int event, int minuteOfDay) {
+        for (int left = rollups & ((1 << layout.keys) - 2); left != 0; left &= left - 1) {
+            int rollup = Integer.numberOfTrailingZeros(left);
+            readHistory(head, hash, rollup, playOf(keyHashes, rollup, event, minuteOfDay));
+            admission.setPlays(rollup, history, minuteOfDay, priceSteps[rollup]);
         }
     }
 
@@ -220,45 +199,73 @@ public final class SlotJudge {
     }
 
     /** Fills the history with the listener's earlier plays of one of the event's keys, at the listener's precision. */
-    private void readHistory(Region region, int listener, int keyIndex) {
+    private void readHistory(long head, long hash, int keyIndex, long play) {
+        Precision precision = layout.precisions[keyIndex];
+        long account = layout.account(head, keyIndex);
+        long figures = Account.figures(account);
+        long sought = PlayTable.sought(layout.fingerprinted(account, hash, play), precision);
+        boolean isHeavy = precision.isHeavy(figures);
+        int sizeBits = Account.sizeBits(figures);
         history.clear();
-        if (listener == Listeners.ABSENT) {
-            return;
-        }
-        Precision precision = precisions[keyIndex];
-        long account = Head.account(region.head(listener), keyIndex);
-        long play = Head.fingerprinted(region.head(listener), plays.length, keyIndex, plays[keyIndex]);
-        boolean heavy = precision.isHeavy(account);
-        int bits = heavy ? precision.heavyBits() : Play.FINGERPRINT_BITS;
-        long list = region.list(account);
-        if (Head.hasCompactList(account)) {
-            CompactList.collect(
-                    list, Head.listSize(account), Head.reference(account), play, precision.heavyBits(), history);
-        } else {
-            ExactList.collect(list, Head.listSize(account), play, bits, history);
-        }
-        RecentPlays.collect(region, listener, play, precision, bits, history);
-        if (heavy) {
-            history.coarsen(Head.latestMinute(account));
+        soughtCells[keyIndex] = sought;
+        places[keyIndex] = sizeBits == 0 ? 0 : PlayTable.collect(Account.table(account), sizeBits, sought, isHeavy ? precision.heavyBits() : Play.FINGERPRINT_BITS, history);
+        if (isHeavy) {
+            int shape = Account.shape(account);
+            if (shape != 0) {
+                int reference = precision.keepsMinutes() ? Account.reference(figures) : CompactList.NO_MINUTES;
+                CompactList.collect(Account.list(account), shape, reference, sought, precision.heavyBits(), history);
+            }
+            history.coarsen(Account.latestMinute(figures));
         }
     }
 
-    private void record(Slot slot, int listener, long hash, int tag, long id, ByteWriter effects) {
-        int at = effects.reserve(effectBytes);
+    /**
+     * Changes the slot as the admission has decided, and appends the effect.
+     *
+     * @param mayBeSampled false if the event is known to have no samples
+     */
+    private void record(Region region, long found, EventColumns events, int event, long[][] keyHashes, int minuteOfDay, boolean mayBeSampled, ByteWriter effects) {
+        long hash = events.listenerHashes[event];
+        int tag = events.listenerTags[event];
+        long id = events.fingerprints[event];
+        long mainPlay = outcomeOf(keyHashes, 0, event, minuteOfDay);
+        long head = found == region.head(Listeners.ABSENT) ? Listeners.add(region, hash, tag, mainPlay) : found;
+        int at = effects.reserve(Effects.LEAST_BYTES);
+        int samples = mayBeSampled ? samplesOf(head, 0, mainPlay) : 0;
+        change(region, head, 0, mainPlay);
+        for (int rollup = 1; rollup < layout.keys; rollup++) {
+            if ((countedKeys >>> rollup & 1) != 0 || admission.capStates[rollup] != Account.capState(layout.account(head, rollup))) {
+                long play = outcomeOf(keyHashes, rollup, event, minuteOfDay);
+                samples |= samplesOf(head, rollup, play);
+                change(region, head, rollup, play);
+                effects.writeLong(play).writeLong(admission.capStates[rollup]);
+                mainPlay += Effects.ONE_MORE_ROLLUP;
+            }
+        }
+        region.filter.add(IdFilter.hash(hash, id));
         byte[] bytes = effects.array();
         LittleEndian.putLong(bytes, at, hash);
         LittleEndian.putLong(bytes, at + Effects.ID, id);
-        LittleEndian.putInt(bytes, at + Effects.TAG, tag);
-        for (int keyIndex = 0; keyIndex < plays.length; keyIndex++) {
-            plays[keyIndex] |= (countedKeys >>> keyIndex & 1) == 0 ? Play.REFUSED : 0;
-            int keyAt = at + Effects.KEYS + Effects.KEY_BYTES * keyIndex;
-            LittleEndian.putLong(bytes, keyAt, plays[keyIndex]);
-            LittleEndian.putLong(bytes, keyAt + Effects.CAP_STATE_IN_KEY, admission.capStates[keyIndex]);
+        LittleEndian.putLong(bytes, at + Effects.TAG, (long) samples << Integer.SIZE | Integer.toUnsignedLong(tag));
+        LittleEndian.putLong(bytes, at + Effects.CHANGES, mainPlay);
+        LittleEndian.putLong(bytes, at + Effects.CHANGES + Effects.CAP_STATE_IN_CHANGE, admission.capStates[0]);
+    }
+
+    private long outcomeOf(long[][] keyHashes, int keyIndex, int event, int minuteOfDay) {
+        return playOf(keyHashes, keyIndex, event, minuteOfDay) | (~countedKeys >>> keyIndex & 1L) * Play.REFUSED;
+    }
+
+    private int samplesOf(long head, int keyIndex, long play) {
+        return sampleAudit.samplesBetween(keyIndex, Account.capState(layout.account(head, keyIndex)), admission.capStates[keyIndex], Play.isCounted(play), Play.minute(play), HeadLayout.hash(head));
+    }
+
+    private void change(Region region, long head, int keyIndex, long play) {
+        long account = layout.account(head, keyIndex);
+        Account.setCapState(account, admission.capStates[keyIndex]);
+        if (Play.isCounted(play)) {
+            layout.noteOrigin(account, play);
+            PlayTable.add(region, account, places[keyIndex], soughtCells[keyIndex]);
         }
-        slot.rememberId(hash, id);
-        int samples = slot.apply(sampleAudit, listener, hash, tag, plays, admission.capStates);
-        bytes[at + Effects.SAMPLES] = (byte) samples;
-        bytes[at + Effects.SAMPLES + 1] = (byte) (samples >>> Byte.SIZE);
     }
 
     private static Verdict verdictFor(CapRule.Fit fit) {

@@ -29,7 +29,7 @@ public final class History {
     /** A few hundred effects make a run and a checkpoint, and a few thousand halve a slot. */
     public static final Limits TINY = new Limits(4 << 10, 8 << 10, 16 << 10, 6);
 
-    private static final int EFFECT_BYTES = EffectLayout.of(CALIBRATION).size();
+    private static final int EFFECT_BYTES = Effects.LEAST_BYTES;
     private static final Admission.Sink NO_ROWS = (Admission.Sink) Proxy.newProxyInstance(
             History.class.getClassLoader(), new Class<?>[] {Admission.Sink.class}, (_, _, _) -> null);
 
@@ -57,7 +57,7 @@ public final class History {
                     judge(judge, slot, id, random.nextInt(60), event * 1400 / events, counted.containsKey(id), effects);
                 }
                 if (size() > before) {
-                    counted.put(id, Effects.isCounted(between(before, size()).mark(0)));
+                    counted.put(id, Effects.isCounted(between(before, size()).mark(before * EFFECT_BYTES)));
                 }
             }
         }
@@ -68,7 +68,7 @@ public final class History {
     }
 
     public Effects between(int from, int to) {
-        return new Effects(effects.array(), from * EFFECT_BYTES, to - from, EFFECT_BYTES);
+        return new Effects(effects.array(), from * EFFECT_BYTES, (to - from) * EFFECT_BYTES);
     }
 
     /** Appends those of the effects that belong to the shard. */
@@ -96,7 +96,7 @@ public final class History {
         List<SlotInfo> slots = reading.slots(day);
         assertThat(slots.isEmpty())
                 .isEqualTo(
-                        within(range, 0, count).count() == 0 && !reading.days().contains(day));
+                        within(range, 0, count).length() == 0 && !reading.days().contains(day));
         long next = range.first();
         for (SlotInfo slot : slots) {
             assertThat(slot.range().first()).as("slots tile the range").isEqualTo(next);
@@ -111,10 +111,10 @@ public final class History {
         Map<Id, Integer> marks = new HashMap<>();
         Effects held = within(range, 0, count);
         // An id is never tallied once it has been counted, so the later mark is the one that counts.
-        IntStream.range(0, held.count()).forEach(effect -> marks.put(idOf(held, effect), held.mark(effect)));
+        held.stream().forEach(effect -> marks.put(idOf(held, effect), held.mark(effect)));
         // All at once, which reads whole files, and a few alone, which go by the filters and the indexes.
         for (int first = 0; first < 5; first++) {
-            int[] asked = IntStream.iterate(first * all.count() / 5, at -> at < all.count(), at -> at + 1)
+            int[] asked = all.stream().skip((long) first * all.mostCount() / 5)
                     .limit(first == 0 ? all.count() : 1)
                     .toArray();
             var queries = new IdQueries();
@@ -135,7 +135,7 @@ public final class History {
                 Slot expected = Slot.empty(CALIBRATION, range, 0)) {
             expected.replay(held);
             assertThat(opened.listeners()).isEqualTo(expected.listeners());
-            assertThat(IntStream.range(0, held.count())
+            assertThat(held.stream()
                             .allMatch(effect -> opened.mayHaveId(held.listenerHash(effect), held.id(effect))))
                     .as("the filter has every id")
                     .isTrue();
@@ -158,10 +158,9 @@ public final class History {
     private Effects within(HashRange range, int from, int to) {
         var chosen = new ByteWriter();
         Effects all = between(0, size());
-        IntStream.range(from, to)
-                .filter(effect -> range.contains(all.listenerHash(effect)))
-                .forEach(effect -> chosen.writeRaw(effects.array(), effect * EFFECT_BYTES, EFFECT_BYTES));
-        return new Effects(chosen.array(), 0, chosen.size() / EFFECT_BYTES, EFFECT_BYTES);
+        between(from, to).stream().filter(effect -> range.contains(all.listenerHash(effect)))
+                .forEach(effect -> chosen.writeRaw(effects.array(), effect, EFFECT_BYTES));
+        return Effects.in(chosen);
     }
 
     private static void judge(

@@ -173,9 +173,9 @@ class ShardFilesTest {
             assertThat(files.work()).isTrue();
 
             assertThatThrownBy(files::work).isInstanceOf(AuditException.class);
-            assertThat(files.work()).as("the id file is deleted").isTrue();
+            
             assertThatThrownBy(files::work).isInstanceOf(AuditException.class);
-            assertThat(filesOf("scratch", ".image")).isEmpty();
+            assertThat(filesOf("scratch", ".image")).isEmpty(); assertThat(filesOf("scratch", ".ids")).isEmpty();
         }
     }
 
@@ -184,7 +184,7 @@ class ShardFilesTest {
         try (ShardFiles files = empty(TINY)) {
             HISTORY.append(files, DAY, 0, 10);
 
-            assertThatThrownBy(() -> files.append(DAY, CALIBRATION, new Effects(new byte[52], 0, 1, 52)))
+            assertThatThrownBy(() -> files.append(DAY, CALIBRATION, new Effects(new byte[52], 0, 52)))
                     .isInstanceOf(IllegalArgumentException.class);
             HISTORY.assertHeldBy(files, DAY, 10);
         }

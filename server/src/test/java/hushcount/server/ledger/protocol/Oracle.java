@@ -120,7 +120,7 @@ final class Oracle {
         List<Step> steps = new ArrayList<>();
         for (JudgedEntry.DayPart part : entry.days()) {
             Effects effects = part.effects();
-            for (int at = 0; at < effects.count(); at++) {
+            for (int at : effects.stream().toArray()) {
                 Event event = Objects.requireNonNull(events.get(new Id(effects.listenerHash(at), effects.id(at))));
                 steps.add(new Step(event, part.day(), effects.mark(at)));
             }

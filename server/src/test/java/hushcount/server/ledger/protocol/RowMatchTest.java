@@ -77,8 +77,7 @@ class RowMatchTest implements Request.Reply {
                 }
             }
         }
-        int size = EffectLayout.of(CALIBRATION).size();
-        effects = new Effects(logged.array(), 0, logged.size() / size, size);
+        effects = Effects.in(logged);
     }
 
     private void keep(Rows logged) {

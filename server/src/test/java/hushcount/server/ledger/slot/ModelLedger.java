@@ -19,7 +19,7 @@ final class ModelLedger {
     private static final class Account {
         long capState;
         int latestMinute;
-        int counted;
+        int counted; long firstKeyHash;
         /** By the part of the fingerprint that a heavy listener is judged by. */
         final Map<Long, List<Counted>> plays = new HashMap<>();
     }
@@ -27,7 +27,7 @@ final class ModelLedger {
     private final Admission admission;
     private final Precision[] precisions;
     private final Map<Listener, Map<Integer, Account>> accounts = new HashMap<>();
-    private final Map<Listener, TestEvent> firstEvents = new HashMap<>();
+    
 
     ModelLedger(Calibration calibration) {
         admission = new Admission(calibration);
@@ -53,14 +53,12 @@ final class ModelLedger {
             Account account = account(event, keyIndex);
             account.capState = admission.capStates[keyIndex];
             if ((countedKeys >>> keyIndex & 1) != 0) {
-                namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
+                account.firstKeyHash = originOf(event, keyIndex); namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
                 account.counted++;
                 account.latestMinute = Math.max(account.latestMinute, event.minute());
             }
         }
-        if (fits || sampled) {
-            firstEvents.putIfAbsent(listenerOf(event), event);
-        }
+        
         Verdict verdict = fits ? Verdict.COUNTED : Verdict.valueOf("CAPPED_" + fit.name());
         return new Outcome(verdict, countedKeys, reserved, fits || sampled);
     }
@@ -96,10 +94,12 @@ final class ModelLedger {
     private long fingerprint(TestEvent event, int keyIndex) {
         long origin = precisions.length == 1
                 ? 0
-                : firstEvents.getOrDefault(listenerOf(event), event).keyHashes().get(keyIndex);
+                : originOf(event, keyIndex);
         return Streams.fingerprint(
                 event.listenerHash(), event.keyHashes().get(keyIndex), origin, Play.FINGERPRINT_BITS);
     }
+
+    private long originOf(TestEvent event, int keyIndex) { Account account = account(event, keyIndex); return account.counted == 0 ? event.keyHashes().get(keyIndex) : account.firstKeyHash; }
 
     private static Listener listenerOf(TestEvent event) {
         return new Listener(event.listenerHash(), event.listenerTag());

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.slot;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -20,7 +21,7 @@ class PlannedSizeTest {
     /** The plan also leaves room for the plays since a checkpoint, of which this slot has none. */
     @ParameterizedTest
     @CsvSource({"120, 90", "2600, 2000"})
-    void aDaysPackedSlotTakesMostOfWhatIsPlannedForIt(int points, int events) throws AuditException {
+    void aDaysPackedSlotTakesMostOfWhatIsPlannedForIt(int points, int events) throws IOException {
         Parameters day = Parameters.DEFAULT.withCaps(new Caps(points, 4, 0));
         SplittableRandom random = new SplittableRandom(1);
         long[] listeners = random.longs(LISTENERS).toArray();
@@ -36,9 +37,7 @@ class PlannedSizeTest {
             }
 
             long planned = LISTENERS * ListenerSize.inMemory(day, events);
-            try (Slot packed = shard.slots.getFirst().repack(HashRange.ALL, (long) LISTENERS * events)) {
-                assertThat(packed.image().byteSize()).isBetween(planned / 2, planned);
-            }
+            shard.repack(0, 1, (long) LISTENERS * events); assertThat((long) shard.image().length).isBetween(planned / 2, planned);
         }
     }
 }

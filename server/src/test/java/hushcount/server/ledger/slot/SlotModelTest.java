@@ -1,5 +1,7 @@
 package hushcount.server.ledger.slot;
 
+import hushcount.privacy.Publishing;
+import hushcount.privacy.RollupRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Calibration;
@@ -50,8 +52,8 @@ class SlotModelTest {
                         "exact charges and prices",
                         day(new Caps(16_000, 100, 0, Repeats.EXACT, paced), new KeySpec(List.of("track"), 0.2))),
                 Named.of("the largest caps", day(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0))),
-                Named.of(
-                        "rollups with their own caps",
+                Named.of("daily rollups", day(new Caps(16_000, 100, 0), daily("artist", 200_000, 64), daily("label", Caps.MAX_POINTS, 300), daily("album", 900, 9))),
+Named.of("rollups with their own caps",
                         day(
                                 new Caps(6_000, 16, 0, Repeats.SPACED, paced),
                                 new KeySpec(List.of("track"), 0.2),
@@ -63,6 +65,8 @@ class SlotModelTest {
         return Calibration.of(Parameters.of(2, 1e-9, Lookups.ANY, caps, List.of("track", "region"), List.of(rollups))
                 .withEstimation(Parameters.DEFAULT.estimation()));
     }
+
+    static KeySpec daily(String field, int points, int perKey) { return new KeySpec(List.of(field), 0.2, new RollupCaps(points, perKey, Repeats.SQUARED), new RollupRule(List.of(), Map.of(), Publishing.DAILY)); }
 
     @ParameterizedTest
     @MethodSource("days")
@@ -140,7 +144,7 @@ class SlotModelTest {
 
     private void checkEffects(Calibration calibration, List<TestEvent> events, List<Outcome> judged, Effects effects) {
         EffectLayout layout = EffectLayout.of(calibration);
-        int effect = 0;
+        int effect = effects.offset();
         for (int at = 0; at < events.size(); at++) {
             TestEvent event = events.get(at);
             if (judged.get(at).hasEffect()) {
@@ -152,7 +156,7 @@ class SlotModelTest {
                                 effects.id(effect),
                                 Effects.minuteOf(effects.mark(effect)),
                                 Effects.isCounted(effects.mark(effect)),
-                                layout.countedKeys(effects, effect),
+                                effects.countedKeys(effect),
                                 layout.isOfKey(
                                         effects, effect, 0, event.keyHashes().getFirst()),
                                 layout.isOfKey(
@@ -166,10 +170,10 @@ class SlotModelTest {
                                 judged.get(at).countedKeys(),
                                 true,
                                 false));
-                effect++;
+                effect = effects.next(effect);
             }
         }
-        assertThat(effects.count()).isEqualTo(effect);
+        assertThat(effects.end()).isEqualTo(effect);
     }
 
     /** Now and then does something to a slot that must change no verdict. Each repacking also audits it. */

@@ -37,8 +37,7 @@ class SlotTest {
         try (TestShard shard = new TestShard(SMALL)) {
             shard.judge(TestEvent.of(LISTENER, -1, 1, 0));
             shard.judge(TestEvent.of(LISTENER, -2, 1, 0));
-            shard.slots.getFirst().makeSearchable();
-            byte[] before = image(shard);
+            byte[] before = memoryOf(shard);
 
             List<Outcome> outcomes = shard.judge(
                     List.of(
@@ -52,7 +51,7 @@ class SlotTest {
                     .extracting(Outcome::verdict)
                     .containsExactly(Verdict.CAPPED_PER_KEY, Verdict.RETRY, Verdict.RETRY);
             assertThat(outcomes).noneMatch(Outcome::hasEffect);
-            assertThat(image(shard)).isEqualTo(before);
+            assertThat(memoryOf(shard)).isEqualTo(before);
         }
     }
 
@@ -92,8 +91,7 @@ class SlotTest {
                 }
             }
             assertThat(repacked.log.toByteArray()).isEqualTo(untouched.log.toByteArray());
-            int shape = Head.listSize(
-                    Head.account(repacked.slots.getFirst().region().head(0), 0));
+            Region region = repacked.slots.getFirst().region(); int shape = Account.shape(region.layout.account(region.start() + Region.IMAGE_OFFSET, 0));
             assertThat(shape).isEqualTo(CompactList.shape(CompactList.words(shape), true));
         }
     }
@@ -101,7 +99,7 @@ class SlotTest {
     @Test
     void aHeavyListenersKeyTakesUnderThreeBytes() throws IOException {
         try (TestShard shard = new TestShard(LARGE)) {
-            long empty = image(shard).length;
+            shard.repack(0, 1); long empty = shard.image().length;
             for (int key = 0; key < 2_000; key++) {
                 play(shard, LISTENER, key, key * 1439 / 2_000);
                 if (key % 250 == 249) {
@@ -109,7 +107,37 @@ class SlotTest {
                 }
             }
 
-            assertThat(image(shard).length - empty).isLessThan(3 * 2_000);
+            assertThat(shard.image().length - empty).isLessThan(3 * 2_000);
+        }
+    }
+
+    @Test
+    void aDailyRollupKeepsACountForEachKeyAndNotEachPlay() throws IOException {
+        try (TestShard with = new TestShard(day(LARGE.parameters().caps(), SlotModelTest.daily("label", Caps.MAX_POINTS, 300)));
+                TestShard without = new TestShard(LARGE)) {
+            for (TestShard shard : List.of(with, without)) {
+                for (long track = 0; track < 3_000; track++) {
+                    int minute = (int) track / 3;
+                    shard.judge(new TestEvent(LISTENER, 0, track, List.of(track, track % 10), minute, minute, false, false));
+                }
+                shard.repack(0, 1);
+            }
+            assertThat(with.image().length - without.image().length).isLessThan(600);
+        }
+    }
+
+    /** Their effects then fall into one bucket of one partition, and are sorted by comparing. */
+    @Test
+    void listenersWhoseHashesAreCrowdedKeepTheirOwnPlaysInOrder() throws IOException {
+        try (TestShard repacked = new TestShard(SMALL); TestShard untouched = new TestShard(SMALL)) {
+            for (int at = 1; at <= 9_000; at++) {
+                TestEvent event = TestEvent.of(random.nextInt(300), random.nextLong(), random.nextInt(20), at / 10);
+                assertThat(repacked.judge(event)).isEqualTo(untouched.judge(event));
+                if (at % 3_000 == 0) {
+                    repacked.repack(0, 1);
+                }
+            }
+            assertThat(repacked.slots.getFirst().listeners()).isEqualTo(300);
         }
     }
 
@@ -117,18 +145,18 @@ class SlotTest {
     void aRollupWithoutTheRegionTakesNoListOfItsOwnUntilTheListenerTravels() throws IOException {
         Calibration day = day(new Caps(8_000, 4, 0, Repeats.SPACED), new KeySpec(List.of("track"), 0.2));
         try (TestShard shard = new TestShard(day)) {
-            long empty = image(shard).length;
+            shard.repack(0, 1); long empty = shard.image().length;
             for (int track = 0; track < 2_000; track++) {
                 playIn(shard, day, "a track's id, " + track, "NO");
             }
             shard.repack(0, 1);
-            assertThat(image(shard).length - empty).isLessThan(3 * 2_000);
+            assertThat(shard.image().length - empty).isLessThan(3 * 2_000);
 
             assertThat(Stream.of("SE", "DK", "FI", "IS", "SE")
                             .map(region -> playIn(shard, day, "a track's id, 0", region)))
                     .containsExactly(0b11, 0b11, 0b11, 0b01, 0b01);
             shard.repack(0, 1);
-            assertThat(image(shard).length - empty).isGreaterThan(4 * 2_000);
+            assertThat(shard.image().length - empty).isGreaterThan(4 * 2_000);
         }
     }
 
@@ -145,17 +173,18 @@ class SlotTest {
     @Test
     void theFilterHasEveryIdAndFewOthersAndCanBeRefilledLarger() throws IOException {
         long[] ids = random.longs(TestShard.ID_CAPACITY).toArray();
-        try (Slot slot = Slot.empty(LARGE, HashRange.ALL, ids.length)) {
-            LongStream.of(ids).forEach(id -> slot.rememberId(LISTENER, id));
-            try (Slot same = slot.repack(HashRange.ALL, ids.length);
-                    Slot larger = slot.repack(HashRange.ALL, 2L * ids.length)) {
-                assertThat(LongStream.of(ids)).allMatch(id -> same.mayHaveId(LISTENER, id));
-                assertThat(falseHitsIn100000(same)).isLessThan(500);
-                assertThat(falseHitsIn100000(larger)).isZero();
-                larger.rememberIds(LongStream.of(ids).map(_ -> LISTENER).toArray(), ids, ids.length);
-                assertThat(LongStream.of(ids)).allMatch(id -> larger.mayHaveId(LISTENER, id));
-                assertThat(falseHitsIn100000(larger)).isLessThan(30);
-            }
+        try (TestShard shard = new TestShard(LARGE)) {
+            LongStream.of(ids).forEach(id -> shard.judge(TestEvent.of(LISTENER, id, id, 0)));
+            shard.repack(0, 1);
+            shard.repack(0, 1);
+            Slot same = shard.slots.getFirst();
+            assertThat(LongStream.of(ids)).allMatch(id -> same.mayHaveId(LISTENER, id));
+            assertThat(falseHitsIn100000(same)).isLessThan(500);
+
+            shard.repack(0, 1, 2L * ids.length);
+            Slot larger = shard.slots.getFirst();
+            assertThat(LongStream.of(ids)).allMatch(id -> larger.mayHaveId(LISTENER, id));
+            assertThat(falseHitsIn100000(larger)).isLessThan(30);
         }
     }
 
@@ -173,9 +202,9 @@ class SlotTest {
                         true);
             }
             follower.replay(leader.effectsFrom(0));
-            follower.repack(0, 1);
             follower.reopen(0);
-            for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
+
+for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
                 assertThat(LongStream.of(ids).allMatch(id -> slot.mayHaveId(id >> 52, id)))
                         .isTrue();
                 assertThat(falseHitsIn100000(slot)).isLessThan(500);
@@ -184,7 +213,7 @@ class SlotTest {
     }
 
     @Test
-    void afterMidnightASlotKeepsOnlyItsIdsThroughReplayRepackingAndItsImage() throws IOException {
+    void afterMidnightASlotKeepsOnlyItsIdsAndThoseThatItReplays() {
         try (TestShard leader = new TestShard(SMALL);
                 TestShard follower = new TestShard(SMALL)) {
             LongStream.range(0, 2_000).forEach(listener -> leader.judge(TestEvent.of(listener, listener, 1, 0)));
@@ -194,10 +223,8 @@ class SlotTest {
 
             follower.slots.getFirst().keepOnlyIds();
             follower.replay(leader.effectsFrom(logged));
-            follower.repack(0, 1);
-            follower.reopen(0);
-
-            Slot slot = follower.slots.getFirst();
+            
+Slot slot = follower.slots.getFirst();
             assertThat(LongStream.rangeClosed(0, 2_000)).allMatch(id -> slot.mayHaveId(id, id));
             assertThat(slot.listeners()).isZero();
             assertThat(slot.bytes()).isLessThan(leader.slots.getFirst().bytes() / 4);
@@ -206,16 +233,15 @@ class SlotTest {
     }
 
     @Test
-    void anImageOfAnotherLengthVersionOrDayIsRefused() {
-        Calibration withRollup = day(new Caps(120, 2, 0), new KeySpec(List.of("track"), 0.2));
+    void anImageOfAnotherLengthVersionOrDayIsRefused() throws IOException { Calibration withRollup = day(new Caps(120, 2, 0), new KeySpec(List.of("track"), 0.2));
         try (TestShard shard = new TestShard(SMALL)) {
             play(shard, LISTENER, 1, 0);
-            byte[] image = image(shard);
+            shard.repack(0, 1); byte[] image = shard.image();
 
             assertThatIOException().isThrownBy(() -> read(SMALL, image, image.length - 1));
             assertThatIOException().isThrownBy(() -> read(SMALL, image, 10));
             assertThatIOException().isThrownBy(() -> read(withRollup, image, image.length));
-            image[0]++;
+            image[image.length - ImageTrailer.BYTES]++;
             assertThatIOException()
                     .isThrownBy(() -> read(SMALL, image, image.length))
                     .withMessageContaining("version 2");
@@ -227,8 +253,8 @@ class SlotTest {
         HashRange lower = HashRange.ALL.split(2).getFirst();
         Slot slot = Slot.empty(SMALL, lower, 0);
 
-        assertThatIllegalArgumentException().isThrownBy(() -> slot.repack(HashRange.ALL, 0));
-        assertThatIllegalArgumentException().isThrownBy(() -> slot.replay(new Effects(new byte[52], 0, 1, 52)));
+        try (var repacker = new Repacker(SMALL, lower, 0)) { assertThatIllegalArgumentException().isThrownBy(() -> repacker.write(HashRange.ALL, _ -> {}, new TestShard.NoIdFile())); assertThatIllegalArgumentException().isThrownBy(() -> repacker.add(new Effects(new byte[52], 0, 52))); }
+        assertThatIllegalArgumentException().isThrownBy(() -> slot.replay(new Effects(new byte[52], 0, 52)));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Slot.empty(Calibration.of(Parameters.DEFAULT, RuleVersions.FIRST), lower, 0));
         slot.close();
@@ -245,13 +271,10 @@ class SlotTest {
         return random.longs(100_000).filter(id -> slot.mayHaveId(LISTENER, id)).count();
     }
 
-    private static byte[] image(TestShard shard) {
-        return shard.slots.getFirst().image().toArray(ValueLayout.JAVA_BYTE);
-    }
+    private static byte[] memoryOf(TestShard shard) { return shard.slots.getFirst().region().used().toArray(ValueLayout.JAVA_BYTE); }
 
     private static void read(Calibration calibration, byte[] image, int length) throws IOException {
-        Slot.read(
-                        calibration,
+        Slot.read(calibration, HashRange.ALL,
                         length,
                         to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)))
                 .close();

@@ -1,5 +1,9 @@
 package hushcount.server.ledger.slot;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.wire.ByteWriter;
@@ -26,6 +30,28 @@ final class TestShard implements AutoCloseable {
     private final long[][] keyHashes = new long[Parameters.MAX_KEYS][SlotJudge.CAPACITY];
     private final Slot[] slotOfEvent = new Slot[SlotJudge.CAPACITY];
     private int blocks;
+
+    /** All effects, both those that it has judged and those that it has replayed. */
+    private final ByteWriter applied = new ByteWriter();
+
+    private final Map<HashRange, Stored> stored = new HashMap<>();
+
+    /** A slot's last image, which is empty if it has none, and how much had been applied then. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Stored(byte[] image, int appliedBytes) implements ImageSource {
+        static final Stored NOTHING = new Stored(new byte[0], 0);
+
+        @Override
+        public void fill(MemorySegment memory) { memory.copyFrom(MemorySegment.ofArray(image)); }
+    }
+
+    static final class NoIdFile implements Repacker.IdSink {
+        @Override
+        public void beginListener(long hash, int tag, int ids) {}
+
+        @Override
+        public void add(long id, int mark) {}
+    }
 
     TestShard(Calibration calibration) {
         this.calibration = calibration;
@@ -64,7 +90,7 @@ final class TestShard implements AutoCloseable {
                     hasRoom,
                     Outcome.noting(reserved),
                     log);
-            outcomes.add(new Outcome(verdict, judge.countedKeys(), reserved, log.size() > logged));
+            applied.writeRaw(log.array(), logged, log.size() - logged); outcomes.add(new Outcome(verdict, judge.countedKeys(), reserved, log.size() > logged));
         }
         return outcomes;
     }
@@ -97,30 +123,51 @@ final class TestShard implements AutoCloseable {
     }
 
     /** The effects from a place in the log on. */
-    Effects effectsFrom(int offset) {
-        int size = EffectLayout.of(calibration).size();
-        return new Effects(log.array(), offset, (log.size() - offset) / size, size);
-    }
+    Effects effectsFrom(int offset) { return new Effects(log.array(), offset, log.size() - offset); }
 
     void replay(Effects effects) {
-        slots.forEach(slot -> slot.replay(effects));
+        applied.writeRaw(effects.bytes(), effects.offset(), effects.length()); slots.forEach(slot -> slot.replay(effects));
     }
 
     /** Replaces a slot by so many repacked parts. */
-    void repack(int index, int parts) throws AuditException {
-        try (Slot old = slots.remove(index)) {
-            for (HashRange part : old.range().split(parts)) {
-                slots.add(old.repack(part, old.idCapacity()));
+    void repack(int index, int parts) throws IOException { repack(index, parts, ID_CAPACITY); }
+
+    /** An image keeps its filter if it can. A new one has room for so many ids, or for all so far if those are more. */
+    void repack(int index, int parts, long idCapacity) throws IOException {
+        HashRange range = slots.get(index).range();
+        Stored old = stored.getOrDefault(range, Stored.NOTHING);
+        var earlier = new Effects(applied.array(), 0, old.appliedBytes);
+        try (var repacker = new Repacker(calibration, range, tailOf(old).length())) {
+            if (old.image.length > 0) { repacker.readImage(old.image.length, old); }
+            repacker.add(tailOf(old));
+            for (HashRange part : range.split(parts)) {
+                if (parts > 1 || idCapacity != ID_CAPACITY || !repacker.hasRoomForIds(0)) {
+                    repacker.beginFilter(Math.max(idCapacity, Effects.in(applied).mostCount()));
+                    earlier.stream().forEach(effect -> repacker.rememberId(earlier.listenerHash(effect), earlier.id(effect)));
+                }
+                var image = new ByteWriter();
+                repacker.write(part, piece -> image.writeRaw(piece.toArray(ValueLayout.JAVA_BYTE)), new NoIdFile());
+                stored.put(part, new Stored(image.toByteArray(), applied.size()));
+                slots.add(open(part));
             }
         }
+        slots.remove(index).close();
     }
 
-    /** Replaces a slot by one that is read from its image. */
-    void reopen(int index) throws IOException {
-        try (Slot old = slots.get(index)) {
-            slots.set(index, Slot.read(calibration, old.image().byteSize(), image -> image.copyFrom(old.image())));
-        }
+    /** That of the first slot's last repacking. */
+    byte[] image() { return stored.getOrDefault(slots.getFirst().range(), Stored.NOTHING).image; }
+
+    /** Replaces a slot by one that is read from its image, and replays the later effects. */
+    void reopen(int index) throws IOException { slots.set(index, open(slots.get(index).range())).close(); }
+
+    private Slot open(HashRange range) throws IOException {
+        Stored last = stored.getOrDefault(range, Stored.NOTHING);
+        Slot slot = last.image.length == 0 ? Slot.empty(calibration, range, ID_CAPACITY) : Slot.read(calibration, range, last.image.length, last);
+        slot.replay(tailOf(last));
+        return slot;
     }
+
+    private Effects tailOf(Stored last) { return new Effects(applied.array(), last.appliedBytes, applied.size() - last.appliedBytes); }
 
     @Override
     public void close() {
