@@ -16,8 +16,10 @@ import hushcount.cli.local.UpCommand;
 import hushcount.cli.plan.PlanCommand;
 import hushcount.cli.read.ExportCommand;
 import hushcount.cli.read.GetCommand;
+import hushcount.cli.read.LoginCommand;
 import hushcount.cli.read.TopCommand;
 import hushcount.cli.replay.ReplayCommand;
+import hushcount.cli.report.ReportCommand;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
 import hushcount.cli.setup.NodeCommand;
@@ -59,9 +61,11 @@ public final class Main {
             SendCommand.class,
             ReplayCommand.class,
             PlanCommand.class,
+            LoginCommand.class,
             GetCommand.class,
             TopCommand.class,
             ExportCommand.class,
+            ReportCommand.class,
             StatusCommand.class,
             AdminCommand.class);
 
