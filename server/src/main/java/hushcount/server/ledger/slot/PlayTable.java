@@ -23,8 +23,8 @@ final class PlayTable {
     private static final int REACH = 7;
 
     private static final int FIRST_SIZE_BITS = 2;
-    /** Each growth waits for memory twice, so a table grows fourfold until it has this size. */
-    static final int DOUBLING_SIZE_BITS = 6;
+    /** A listener who outgrows the first table seldom stops at twice that. */
+    static final int SECOND_SIZE_BITS = 4;
 
     private PlayTable() {}
 
@@ -103,7 +103,7 @@ final class PlayTable {
     }
 
     private static void grow(Region region, long account, int sizeBits) {
-        int largerBits = Math.clamp(DOUBLING_SIZE_BITS, sizeBits + 1, sizeBits + 2);
+        int largerBits = Math.max(SECOND_SIZE_BITS, sizeBits + 1);
         long larger = region.allocateCells(largerBits);
         Lines.fetchAll(Account.table(account), (int) Cells.bytes(sizeBits)); Lines.fetchAll(larger, (int) Cells.bytes(largerBits)); Cells.move(Account.table(account), sizeBits, larger, largerBits, HASH_MASK);
         region.freeCells(Account.table(account), sizeBits);

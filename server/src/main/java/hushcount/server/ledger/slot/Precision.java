@@ -30,7 +30,7 @@ record Precision(int heavyBits, int lightPlays, boolean keepsMinutes) {
     private static final int STRICT_PER_KEY = 2;
 
     private static final int STRICT_SPARE_BITS = 9;
-    /** A daily rollup's points beyond these and the main key's pay for repeats. They bring no more keys to tell apart. */
+    /** A daily rollup's points beyond these and the main key's pay for repeats. They bring hardly any more keys to tell apart. */
     private static final int MOST_POINTS_FOR_DAILY_KEYS = 1 << (LEAST_BITS - SPARE_BITS);
 
     /** By key index. */

@@ -23,7 +23,8 @@ final class Region implements AutoCloseable {
 
     private static final int LEAST_RESERVE_BYTES = 1 << 16;
     
-    private static final int PAGE_BYTES = 4096;
+    private static final int LARGE_BYTES = 2 * HugePages.BYTES;
+private static final int PAGE_BYTES = 4096;
     
 
     final HeadLayout layout;
@@ -59,7 +60,7 @@ final class Region implements AutoCloseable {
         filter = new IdFilter(image.filter(), start + IMAGE_OFFSET + image.filterOffset());
         usedBytes = IMAGE_OFFSET + image.imageBytes();
         salt = image.salt();
-        largestBits = Math.max(PlayTable.DOUBLING_SIZE_BITS, image.largestSizeBits());
+        largestBits = Math.max(PlayTable.SECOND_SIZE_BITS, image.largestSizeBits());
     }
 
     /** For an image of that size. Only the part that is sure to be used gets huge pages. */
@@ -81,7 +82,7 @@ final class Region implements AutoCloseable {
 
     /** The memory that the system has had to provide. */
     long residentBytes() {
-        return RawMemory.roundUp(usedBytes,  PAGE_BYTES);
+        return RawMemory.roundUp(usedBytes, growsInHugePages() ? HugePages.BYTES : PAGE_BYTES);
     }
 
     MemorySegment used() {
@@ -102,9 +103,10 @@ final class Region implements AutoCloseable {
         // At worst the index and each of the listener's tables double.
         long mostOfEffect = layout.headBytes + (layout.keys + 1) * Cells.bytes(largestBits + 1);
         makeRoom(mostOfEffect);
-        safeBytes = pages.memory().byteSize() - mostOfEffect;
-        
-    }
+        safeBytes = pages.memory().byteSize() - mostOfEffect; if (growsInHugePages()) { pages.preferHugePages(); } else if (usedBytes < LARGE_BYTES) { safeBytes = Math.min(safeBytes, LARGE_BYTES); } }
+
+    /** They cost less time than small ones, and waste a megabyte on average, which only heavy listeners cannot spare. */
+    private boolean growsInHugePages() { return usedBytes >= LARGE_BYTES && !layout.precisions[0].hasHeavyListeners(); }
 
 
 

@@ -50,10 +50,10 @@ class ErasureTest {
         Effects effects = HISTORY.between(0, ALL);
         for (Path file : Directories.filesUnder(root)) {
             String content = Files.readString(file, ISO_8859_1);
-            for (int effect = 0; effect < ALL; effect++) {
+            for (int at : effects.stream().toArray()) {
                 // The ends of ranges are in the manifest, and some listeners of the history lie on them.
-                if (Long.bitCount(effects.listenerHash(effect)) % 63 > 1 && effects.id(effect) != 0) {
-                    int at = effect * effects.size();
+                if (Long.bitCount(effects.listenerHash(at)) % 63 > 1 && effects.id(at) != 0) {
+                    
                     assertThat(content.contains(new String(effects.bytes(), at, 8, ISO_8859_1))
                                     || content.contains(new String(effects.bytes(), at + 8, 8, ISO_8859_1)))
                             .isFalse();

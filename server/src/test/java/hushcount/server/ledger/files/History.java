@@ -115,7 +115,7 @@ public final class History {
         // All at once, which reads whole files, and a few alone, which go by the filters and the indexes.
         for (int first = 0; first < 5; first++) {
             int[] asked = all.stream().skip((long) first * all.mostCount() / 5)
-                    .limit(first == 0 ? all.count() : 1)
+                    .limit(first == 0 ? all.mostCount() : 1)
                     .toArray();
             var queries = new IdQueries();
             for (int effect : asked) {

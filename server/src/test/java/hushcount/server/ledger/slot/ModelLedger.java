@@ -47,9 +47,10 @@ final class ModelLedger {
         int countedKeys =
                 fits ? admission.count(event.minute(), event.id(), event.listenerHash(), Outcome.noting(reserved)) : 0;
         if (sampled) {
-            admission.sampleRefusal(event.minute(), event.id(), Outcome.noting(reserved));
-        }
-        for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
+            admission.sampleRefusal(event.minute(), event.id(), Outcome.noting(reserved)); }
+    boolean hasEffect = fits || sampled || admission.fitting(admission.standingAlone, event.minute(), event.id()) != 0;
+    if (hasEffect) { countedKeys |= admission.countOn(admission.standingAlone, event.minute(), event.id()); }
+    for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
             Account account = account(event, keyIndex);
             account.capState = admission.capStates[keyIndex];
             if ((countedKeys >>> keyIndex & 1) != 0) {
@@ -60,7 +61,7 @@ final class ModelLedger {
         }
         
         Verdict verdict = fits ? Verdict.COUNTED : Verdict.valueOf("CAPPED_" + fit.name());
-        return new Outcome(verdict, countedKeys, reserved, fits || sampled);
+        return new Outcome(verdict, countedKeys, reserved, hasEffect);
     }
 
     private PlayHistory history(TestEvent event, int keyIndex) {

@@ -102,7 +102,7 @@ class SlotAuditTest {
                 TestShard copy = new TestShard(day)) {
             leader.judge(play(0, 0));
             Effects effects = leader.effectsFrom(0);
-            LittleEndian.putLong(effects.bytes(), Effects.KEYS, Play.of(0, 0, 0, 1));
+            LittleEndian.putLong(effects.bytes(), Effects.CHANGES, Play.of(0, 0, 0, 1));
             copy.replay(effects);
 
             expectAuditToFail(copy, UNDERCHARGED);
