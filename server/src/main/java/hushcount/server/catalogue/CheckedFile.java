@@ -21,8 +21,8 @@ import java.util.Objects;
  * every later read is of a copy that has passed that checksum. Any thread may read it.
  */
 public final class CheckedFile implements AutoCloseable {
-    /** A look-up checks a few blocks, and the checksums take a 256th of the file's size on the heap. */
-    private static final int BLOCK_BYTES = 1024;
+    /** A look-up checks a few blocks, and the checksums take a 128th of the file's size on the heap. */
+    private static final int BLOCK_BYTES = 512;
 
     /** This copy is damaged or has been given up. Another node's may be read, or this node's next. */
     public static final class UnreadableException extends IllegalStateException {

@@ -16,24 +16,25 @@ public final class Credits {
     /** They take about 17 MB with ordinary names, and at most twice that. */
     private static final int CACHE_BITS = 17;
 
-    private static final int MOST_CACHED_BYTES = 256;
+    private static final int MOST_CACHED_BYTES = 256; 
 
     /** Marking more would hold up the day's first events for long. */
     private static final int MOST_MARKED_ITEMS = 20_000;
 
-    private final Catalogue catalogue;
+    private final Catalogue catalogue; 
     private final List<KeySpec> keys;
 
     /** By a hash of the item. Threads may overwrite each other's entries, which never change. */
     private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(1 << CACHE_BITS);
 
+    
     /** An item whose place in the cache is not among these has no key. It never changes. */
     private final BitSet placesWithKeys;
 
     public Credits(Catalogue catalogue, int day, List<KeySpec> keys) {
         this.catalogue = catalogue;
         this.keys = keys;
-        placesWithKeys = findPlacesWithKeys(day);
+        placesWithKeys = findPlacesWithKeys(day); for (int place = 0; place < cache.length(); place++) { cache.setPlain(place, ItemCredits.UNKNOWN); }
     }
 
     /** On most days only the watch list needs the catalogue, and so few items have a key that the others need not be read. */
@@ -63,26 +64,31 @@ public final class Credits {
         return (Crc.of(bytes, from, to - from) * 0x9E37_79B9) >>> (Integer.SIZE - CACHE_BITS);
     }
 
-    /** The credits of some item with that place. Fetching a block's guesses in one loop lets their cache misses overlap. */
-    public byte[] guess(int place) {
-        if (!placesWithKeys.get(place)) {
-            return ItemCredits.NO_KEYS;
+    /** For some of a block's events, the credits of some item with each one's place. Short loops let their cache misses overlap. */
+    public void guess(int[] places, int from, int to, byte[][] guesses) {
+        for (int event = from; event < to; event++) {
+            guesses[event] = placesWithKeys.get(places[event]) ? cache.getAcquire(places[event]) : ItemCredits.NO_KEYS;
         }
-        byte[] cached = cache.getAcquire(place);
-        // Reading the length is what fetches the array.
-        return cached != null && cached.length > 0 ? cached : ItemCredits.UNKNOWN;
+        int loaded = 0;
+        for (int event = from; event < to; event++) {
+            loaded += guesses[event].length ;
+        }
+        for (int event = from; event < to; event++) {
+            byte[] guess = guesses[event];
+            loaded += guess.length == 0 ? 0 : guess[guess.length / 2] + guess[guess.length - 1];
+        }
+        // Keeps the JIT from dropping the loads.
+        if (loaded == Integer.MIN_VALUE) { throw new AssertionError("too few bytes are loaded for this sum"); }
     }
 
     /** That item's {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}. */
-    public byte[] of(byte[] bytes, int from, int to, byte[] guess) {
-        if (ItemCredits.areOf(guess, bytes, from, to)) {
+    public byte[] of(byte[] bytes, int from, int to, int place, byte[] guess) { if (ItemCredits.areOf(guess, bytes, from, to)) { 
             return guess;
         }
         List<Catalogue.Row> rows =
                 catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
         byte[] found = ItemCredits.write(bytes, from, to, rows, keys);
-        if (found.length <= MOST_CACHED_BYTES) {
-            cache.setRelease(placeOf(bytes, from, to), found);
+        if (found.length <= MOST_CACHED_BYTES) { cache.setRelease(place, found);
         }
         return found;
     }

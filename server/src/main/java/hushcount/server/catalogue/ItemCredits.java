@@ -1,5 +1,6 @@
 package hushcount.server.catalogue;
 
+import hushcount.wire.ShortBytes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
@@ -76,7 +77,7 @@ public final class ItemCredits {
     static boolean areOf(byte[] credits, byte[] bytes, int from, int to) {
         int end = ITEM + to - from;
         return credits.length == NO_KEYS.length
-                || (end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to));
+                || (end <= credits.length && ShortBytes.equal(credits, ITEM, bytes, from, to - from));
     }
 
     /** How many keys the item has in a rollup from the catalogue. */

@@ -39,9 +39,10 @@ public final class DirectOutput extends OutputStream {
 
     private boolean closed;
 
-    public DirectOutput(Path file) throws IOException {
-        try {
-            channel = open(file);
+    public DirectOutput(Path file) throws IOException { this(file, hasSmallBlocks(file)); }
+
+    /** @param direct what {@link DirectInput#worksFor} said of some file on the same disk. Asking reads the table of mounts. */
+    public DirectOutput(Path file, boolean direct) throws IOException { try { channel = open(file, direct);
         } catch (IOException e) {
             memory.close();
             throw e;
@@ -59,9 +60,9 @@ public final class DirectOutput extends OutputStream {
         }
     }
 
-    private static FileChannel open(Path file) throws IOException {
-        try {
-            if (Files.getFileStore(Directories.parentOf(file)).getBlockSize() <= BLOCK_BYTES) {
+    private static boolean hasSmallBlocks(Path file) { try { return Files.getFileStore(Directories.parentOf(file)).getBlockSize() <= BLOCK_BYTES; } catch (IOException | UnsupportedOperationException e) { return false; } }
+
+    private static FileChannel open(Path file, boolean direct) throws IOException { try { if (direct) {
                 return FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE, DIRECT);
             }
         } catch (IOException | UnsupportedOperationException e) {
@@ -72,7 +73,7 @@ public final class DirectOutput extends OutputStream {
 
     /** Writes and syncs a new file from the start of some memory, which must reach to the end of the last block. */
     public static void writeWhole(Path file, HugePages source, int length) throws IOException {
-        try (FileChannel channel = open(file)) {
+        try (FileChannel channel = open(file, hasSmallBlocks(file))) {
             int padded = Math.ceilDiv(length, BLOCK_BYTES) * BLOCK_BYTES;
             for (int at = 0; at < padded; at += WRITE_BYTES) {
                 FileChannels.writeFully(

@@ -34,13 +34,13 @@ final class BlockWriter implements AutoCloseable {
     private long blocks;
     private boolean finished;
 
-    BlockWriter(Path folder, DayKey key, StoredFile.Kind kind, long number, Traffic traffic) throws IOException {
+    BlockWriter(Path folder, DayKey key, StoredFile.Kind kind, long number, boolean direct, Traffic traffic) throws IOException {
         this.kind = kind;
         this.number = number;
         this.cipher = key.stream(number, 0);
         this.traffic = traffic;
         this.path = folder.resolve(kind.fileName(number));
-        this.output = new DirectOutput(path);
+        this.output = new DirectOutput(path, direct);
     }
 
     /** Where in the content the next byte goes. */

@@ -104,6 +104,9 @@ record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<S
         return Math.max(0, tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare())));
     }
 
+    /** False once a heavy day is about a third over; see {@link #tailShare}. */
+    boolean hasMemoryToSpare() { return tailShare() >= LONGEST_TAIL_SHARE; }
+
     /**
      * Heavy listeners fill a cluster's memory and disks only at midnight. Until then their tails may use the room that the
      * images will grow into. Light listeners' state is small at any hour.

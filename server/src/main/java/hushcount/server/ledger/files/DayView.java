@@ -35,7 +35,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         Slot slot = image == null ? Slot.empty(layout.calibration(), range, expectedIds)
                 : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image));
         try {
-            readTail(files, range, pending, true, slot::replay);
+            if (layout.hasMemoryToSpare()) { slot.growInHugePages(); } readTail(files, range, pending, true, slot::replay);
             return slot;
         } catch (IOException | RuntimeException e) {
             slot.close();

@@ -47,7 +47,7 @@ final class PendingEffects {
         }
     }
 
-    private final EffectLayout layout;
+    
     private final List<Piece> closed = new ArrayList<>();
     private long piecesDropped;
     private long bytes;
@@ -59,7 +59,7 @@ final class PendingEffects {
     private byte[][] buffers = new byte[0][];
     private int[] filled = new int[0];
 
-    PendingEffects(EffectLayout layout, List<HashRange> slots) { this.layout = layout;
+    PendingEffects( List<HashRange> slots) { 
         scatterBy(slots);
     }
 
@@ -129,7 +129,7 @@ for (int effect = effects.offset(); effect < effects.end(); effect = effects.nex
     private void requireFitting(Effects effects) {
         
         var range = new HashRange(slots.getFirst().first(), slots.getLast().last());
-        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) { if (!layout.isWellFormed(effects, effect)) { throw new IllegalArgumentException("an effect does not fit the day's keys"); }
+        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) { if (!effects.isWhole(effect)) { throw new IllegalArgumentException("an effect is cut short"); }
             if (!range.contains(effects.listenerHash(effect))) {
                 throw new IllegalArgumentException("an effect's listener lies outside " + range);
             }

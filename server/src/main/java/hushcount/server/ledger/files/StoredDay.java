@@ -25,7 +25,7 @@ final class StoredDay {
     StoredDay(DayFolder folder, DayLayout layout) {
         this.folder = folder;
         this.layout = layout;
-        this.pending = new PendingEffects(EffectLayout.of(layout.calibration()), layout.ranges());
+        this.pending = new PendingEffects( layout.ranges());
     }
 
     DayFolder folder() {

@@ -150,7 +150,7 @@ final class BatchJudge {
     private void prepareBlock(Book today) {
         boolean hasKeys = today.keys.hasAllFields();
         if (hasKeys) {
-            keys.make(today.keys);
+            keys.makeForSlots(today.keys);
             today.rollups.make(0, events.size());
             keys.hashFields(today.keys, today.fields, 0, events.size(), keyHashes);
         }

@@ -24,7 +24,7 @@ final class RowChecker {
     private static final int[] IN_ORDER = IntStream.range(0, BLOCK).toArray();
 
     private final Genesis.HashKey countKey;
-    private final SipLanes hasher = new SipLanes(BLOCK);
+    private final RowHasher hasher;
     private final int[] starts = new int[BLOCK];
     private final int[] lengths = new int[BLOCK];
     private final long[] hashes = new long[BLOCK];
@@ -33,7 +33,7 @@ final class RowChecker {
     private Map.@Nullable Entry<Calibration, SampleAudit> audit;
 
     RowChecker(Genesis.HashKey countKey) {
-        this.countKey = countKey;
+        this.countKey = countKey; hasher = new RowHasher(countKey, BLOCK);
         reservedKeys = new ReservedKey.Table(countKey);
     }
 
@@ -55,7 +55,7 @@ final class RowChecker {
                 throw new MismatchException("it has rows of a minute that is sealed, or of another day");
             }
             int count = readBlock(in);
-            hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
+            hasher.hash( rows.bytes(), starts, lengths, count, hashes);
             int minuteOfDay = Minutes.ofDay(minute);
             requireWatched(part, calibration, minuteOfDay, count);
             for (int row = 0; row < count && !isErased; row++) {

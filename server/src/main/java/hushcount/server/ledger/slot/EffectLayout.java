@@ -27,7 +27,7 @@ public record EffectLayout(int keys) {
 
     /** Whether the effect ends within the view, and changes only rollups of this day, each once and in their order. */
     public boolean isWellFormed(Effects effects, int effect) {
-        if (effect + Effects.LEAST_BYTES > effects.end() || effects.next(effect) > effects.end()) {
+        if (!effects.isWhole(effect)) {
             return false;
         }
         int last = 0;

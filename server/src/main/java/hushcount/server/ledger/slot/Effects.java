@@ -51,7 +51,7 @@ public record Effects(byte[] bytes, int offset, int length) {
     public static Effects wholeBefore(int limit, byte[] bytes, int offset) {
         var all = new Effects(bytes, offset, limit - offset);
         int end = offset;
-        while (end + LEAST_BYTES <= limit && all.next(end) <= limit) {
+        while (all.isWhole(end)) {
             end = all.next(end);
         }
         return new Effects(bytes, offset, end - offset);
@@ -84,6 +84,9 @@ public record Effects(byte[] bytes, int offset, int length) {
     public int next(int effect) {
         return effect + bytesOf(play(effect + CHANGES));
     }
+
+    /** Whether the effect ends within this view. */
+public boolean isWhole(int effect) { return effect + LEAST_BYTES <= end() && next(effect) <= end(); }
 
     /** Every effect, where speed does not matter. */
     public IntStream stream() {

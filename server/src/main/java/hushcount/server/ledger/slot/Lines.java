@@ -7,6 +7,10 @@ import hushcount.server.store.RawMemory;
  * the processor waits for many at once. A line then costs about a tenth of what it does alone.
  */
 final class Lines {
+    /** If this were final, the JIT could prove that a short loop never reaches it, and would drop that loop's loads. */
+    @SuppressWarnings("FieldCanBeFinal")
+    private static int impossibleSum = Integer.MIN_VALUE;
+
     private final long[] addresses;
     private int count;
 
@@ -34,5 +38,5 @@ final class Lines {
     }
 
     /** The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere. */
-    private static void keep(int loaded) { if (loaded == Integer.MIN_VALUE) { throw new AssertionError("too few bytes are loaded for this sum"); } }
+    private static void keep(int loaded) { if (loaded == impossibleSum) { throw new AssertionError("too few bytes are loaded for this sum"); } }
 }

@@ -86,9 +86,7 @@ final class RecordWriter {
             long effect = tail.effect(number);
             int bytes = Effects.bytesOf(RawMemory.getLong(effect, Effects.CHANGES));
             int samples = takeChange(record, 0, effect + Effects.CHANGES);
-            for (int at = Effects.LEAST_BYTES; at < bytes; at += Effects.CHANGE_BYTES) {
-                samples |= takeChange(record, Play.keyIndex(RawMemory.getLong(effect + at)), effect + at);
-            }
+            for (int at = Effects.LEAST_BYTES, last = 0; at < bytes; at += Effects.CHANGE_BYTES) { int keyIndex = Play.keyIndex(RawMemory.getLong(effect + at)); if (keyIndex <= last || keyIndex >= layout.keys) { throw new IllegalArgumentException("an effect is not of this slot's day"); } last = keyIndex; samples |= takeChange(record, keyIndex, effect + at); }
             wrongSamples |= samples ^ RawMemory.getChar(effect, Effects.SAMPLES);
         }
         return wrongSamples == 0;

@@ -46,7 +46,7 @@ private static final int PAGE_BYTES = 4096;
 
     private HugePages pages;
     private long start;
-    private long usedBytes;
+    private long usedBytes; private boolean growsInHugePages;
     /** Of the largest table, the index included. */
     private int largestBits;
     /** While no more is used, the reserve holds all that one effect may allocate. */
@@ -82,7 +82,7 @@ private static final int PAGE_BYTES = 4096;
 
     /** The memory that the system has had to provide. */
     long residentBytes() {
-        return RawMemory.roundUp(usedBytes, growsInHugePages() ? HugePages.BYTES : PAGE_BYTES);
+        return RawMemory.roundUp(usedBytes, growsInHugePages ? HugePages.BYTES : PAGE_BYTES);
     }
 
     MemorySegment used() {
@@ -103,10 +103,10 @@ private static final int PAGE_BYTES = 4096;
         // At worst the index and each of the listener's tables double.
         long mostOfEffect = layout.headBytes + (layout.keys + 1) * Cells.bytes(largestBits + 1);
         makeRoom(mostOfEffect);
-        safeBytes = pages.memory().byteSize() - mostOfEffect; if (growsInHugePages()) { pages.preferHugePages(); } else if (usedBytes < LARGE_BYTES) { safeBytes = Math.min(safeBytes, LARGE_BYTES); } }
+        safeBytes = pages.memory().byteSize() - mostOfEffect;  }
 
-    /** They cost less time than small ones, and waste a megabyte on average, which only heavy listeners cannot spare. */
-    private boolean growsInHugePages() { return usedBytes >= LARGE_BYTES && !layout.precisions[0].hasHeavyListeners(); }
+    /** Does nothing for a small region. */
+    void growInHugePages() { if (usedBytes >= LARGE_BYTES) { growsInHugePages = true; pages.preferHugePages(); } }
 
 
 

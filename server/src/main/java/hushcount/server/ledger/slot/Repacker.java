@@ -62,7 +62,7 @@ public final class Repacker implements AutoCloseable {
         oldRecords = new Records(layout, 0, 0);
         workspace = Workspace.take();
         try {
-            tail = new SortedTail(range, layout.keys, mostEffectBytes, workspace.tail);
+            tail = new SortedTail(range, mostEffectBytes, workspace.tail);
         } catch (OutOfMemoryError e) {
             workspace.close();
             throw e;

@@ -102,6 +102,9 @@ public final class Slot implements AutoCloseable {
         new Replayer(this, effects).replay();
     }
 
+    /** Huge pages cost less time than small ones, and waste a megabyte on average. */
+public void growInHugePages() { region().growInHugePages(); }
+
     /** Frees all but the filter, once the day takes no more events. Replaying then only adds ids. */
     public void keepOnlyIds() {
         if (!onlyIds) {

@@ -28,7 +28,7 @@ final class SortedTail {
     private static final int MOST_MOVES_AN_EFFECT = 32;
 
     private final HashRange range;
-    private final EffectLayout shape;
+    
     private final int unusedBits;
     private final int partitionBits;
     private final long memory;
@@ -53,9 +53,9 @@ final class SortedTail {
     private int end;
 
     /** @param mostBytes of all effects that will be added */
-    SortedTail(HashRange range, int keys, long mostBytes, Workspace.Area area) {
+    SortedTail(HashRange range,  long mostBytes, Workspace.Area area) {
         this.range = range;
-        shape = new EffectLayout(keys);
+        
         unusedBits = Long.numberOfLeadingZeros((range.last() - range.first()) | 1);
         partitionBits = Math.clamp(bitsOf(mostBytes / USUAL_PARTITION_BYTES), FEWEST_PARTITION_BITS, MOST_PARTITION_BITS);
         chunks = 1 << partitionBits;
@@ -70,8 +70,8 @@ final class SortedTail {
     void add(Effects more) {
         int added = 0;
         for (int effect = more.offset(); effect < more.end(); effect = more.next(effect)) {
-            if (!shape.isWellFormed(more, effect)) {
-                throw new IllegalArgumentException("an effect is not of this slot's day");
+            if (!more.isWhole(effect)) {
+                throw new IllegalArgumentException("an effect is cut short");
             }
             long hash = more.listenerHash(effect);
             if (range.contains(hash)) {

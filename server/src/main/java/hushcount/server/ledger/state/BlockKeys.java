@@ -44,7 +44,12 @@ public final class BlockKeys {
     }
 
     /** Makes every event's keys. */
-    public void make(CompiledDayRules book) {
+    public void make(CompiledDayRules book) { make(book, book.keyCount()); }
+
+    /** The same for a judge whose rows are hashed later. Only the main keys get their hashes. */
+    public void makeForSlots(CompiledDayRules book) { make(book, 1); }
+
+    private void make(CompiledDayRules book, int hashedKeys) {
         int size = events.size();
         for (int key = 0; key < book.keyCount(); key++) {
             if (key == 0 && book.mainKeyIsAllValues()) {
@@ -52,7 +57,7 @@ public final class BlockKeys {
             } else {
                 encode(book, key, 0, size);
             }
-            hasher.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]);
+            if (key < hashedKeys) { hasher.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]); }
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.wire.ShortBytes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
@@ -25,14 +26,16 @@ public final class RollupKeys {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Field(boolean fromCatalogue, int place, byte[][] allowed) {
         boolean allows(byte[] bytes, int from) {
-            int to = KeyCodec.fieldOffset(bytes, from - 1, 1);
             for (byte[] value : allowed) {
-                if (Arrays.equals(value, 1, value.length, bytes, from, to)) {
+                if (isAt(value, bytes, from)) {
                     return true;
                 }
             }
             return false;
         }
+
+    /** Both start with their lengths, so no byte past the field is read. Values are too short for the JDK's routine to pay. */
+    private static boolean isAt(byte[] value, byte[] bytes, int from) { int at = 1; while (at < value.length && value[at] == bytes[from + at - 1]) { at++; } return at == value.length; }
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -48,11 +51,16 @@ public final class RollupKeys {
     private final int[] itemEnds;
     private final int[] places;
     private final byte[][] creditsOfEvent;
+    /** A bit for each key index that has a key in the turn that was made last. */
+    private final int[] keyed;
+
 
     private @Nullable Credits credits;
     private List<String> batchFields = List.of();
     private Rollup[] rollups = {};
     private int itemPlace;
+    // A bit for each key index.
+    private int plainKeys = -1; private int watchLists;
 
     public RollupKeys(DayRules rules, BlockKeys keys, FrozenCatalogues catalogues, int mostEvents) {
         this.rules = rules;
@@ -61,7 +69,7 @@ public final class RollupKeys {
         areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
         itemStarts = new int[mostEvents];
         itemEnds = new int[mostEvents];
-        places = new int[mostEvents];
+        places = new int[mostEvents]; keyed = new int[mostEvents];
         creditsOfEvent = new byte[mostEvents][0];
     }
 
@@ -76,7 +84,7 @@ public final class RollupKeys {
             rollups = IntStream.range(0, specs().size())
                     .filter(keyIndex -> !specs().get(keyIndex).rule().equals(RollupRule.PLAIN))
                     .mapToObj(this::compile)
-                    .toArray(Rollup[]::new);
+                    .toArray(Rollup[]::new); for (Rollup rollup : rollups) { plainKeys &= ~(1 << rollup.keyIndex); watchLists |= rollup.isWatchList ? 1 << rollup.keyIndex : 0; }
         }
     }
 
@@ -103,16 +111,9 @@ public final class RollupKeys {
 
     /** Looks some of the block's events up in the catalogue, and makes their keys of turn 0. */
     public void make(int from, int to) {
-        if (rules.catalogue() == null) {
-            return;
-        }
-        Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
-        if (credits != null) {
-            lookUp(credits, from, to);
-            for (int event = from; event < to; event++) {
-                makeTurn(event, 0);
-            }
-        }
+        if (areAllPlain) { return; }
+        if (credits != null) { lookUp(credits, from, to); } else { Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN); }
+        for (int event = from; event < to; event++) { makeTurn(event, 0); }
     }
 
     private void lookUp(Credits known, int from, int to) {
@@ -122,12 +123,10 @@ public final class RollupKeys {
             itemEnds[event] = KeyCodec.fieldOffset(bytes, itemStarts[event] - 1, 1);
             places[event] = Credits.placeOf(bytes, itemStarts[event], itemEnds[event]);
         }
-        for (int event = from; event < to; event++) {
-            creditsOfEvent[event] = known.guess(places[event]);
-        }
+        known.guess(places, from, to, creditsOfEvent);
         try {
             for (int event = from; event < to; event++) {
-                creditsOfEvent[event] = known.of(bytes, itemStarts[event], itemEnds[event], creditsOfEvent[event]);
+                creditsOfEvent[event] = known.of(bytes, itemStarts[event], itemEnds[event], places[event], creditsOfEvent[event]);
             }
         } catch (CheckedFile.UnreadableException beingReplaced) {
             Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
@@ -150,34 +149,38 @@ public final class RollupKeys {
 
     /** Puts the event's keys of a turn in the place of its earlier ones. */
     public void makeTurn(int event, int turn) {
+        int withKeys = turn == 0 ? plainKeys : 0;
         for (Rollup rollup : rollups) {
-            if (rollup.columns > 0 && turn < keysIn(rollup, event) && passesFilter(rollup, event, turn)) {
-                ByteWriter key = keys.beginKey(rollup.keyIndex, event);
-                for (Field field : rollup.fields) {
-                    byte[] bytes = bytesOf(field, event);
-                    int from = offsetOf(field, rollup, event, turn);
-                    key.writeRaw(bytes, from, KeyCodec.fieldOffset(bytes, from - 1, 1) - from);
-                }
-                keys.endKey(rollup.keyIndex, event);
+            if (turn < keysIn(rollup, event) && passesFilter(rollup, event, turn)) {
+                withKeys |= 1 << rollup.keyIndex;
+                if (rollup.columns > 0) { writeKey(rollup, event, turn); }
             }
         }
+        keyed[event] = withKeys;
+    }
+
+    private void writeKey(Rollup rollup, int event, int turn) {
+        ByteWriter key = keys.beginKey(rollup.keyIndex, event);
+        for (Field field : rollup.fields) {
+            byte[] bytes = bytesOf(field, event);
+            int from = offsetOf(field, rollup, event, turn);
+            int length = KeyCodec.fieldOffset(bytes, from - 1, 1) - from;
+            int at = key.reserve(length);
+            ShortBytes.copy(bytes, from, key.array(), at, length);
+        }
+        keys.endKey(rollup.keyIndex, event);
     }
 
     /**
-     * A bit for each key index to which the event is offered in a turn. Minutes count from the epoch.
+     * A bit for each key index to which the event is offered in the turn that was made last. Minutes count from the epoch.
      *
      * @param ownMinute that of the event's time. A play from before a release is no first play, however late it comes.
      * @param minute the one that it would count in
      */
     public int offered(int event, int turn, int ownMinute, int minute) {
-        int offered = turn == 0 ? -1 : 0;
-        for (Rollup rollup : rollups) {
-            boolean takes = turn < keysIn(rollup, event)
-                    && passesFilter(rollup, event, turn)
-                    && (!rollup.isWatchList || isWatched(event, turn, ownMinute, minute));
-            offered = takes ? offered | (1 << rollup.keyIndex) : offered & ~(1 << rollup.keyIndex);
-        }
-        return offered;
+        if (areAllPlain) { return plainKeys; }
+        int offered = keyed[event];
+        return (offered & watchLists) == 0 || isWatched(event, turn, ownMinute, minute) ? offered : offered & ~watchLists;
     }
 
     private boolean isWatched(int event, int turn, int ownMinute, int minute) {
