@@ -22,6 +22,8 @@ import hushcount.server.shuffle.feed.PeerFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.HeapShares;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
@@ -103,7 +105,7 @@ public final class LedgerService implements AutoCloseable {
         lease = new Lease(env);
         processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
-        capacity = new Capacity(env, disk, () -> copyBytes().getSum());
+        capacity = new Capacity(env, disk, () -> copyBytes().getSum(), this::slotBytes);
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
         room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards, backlogs::pressures);
@@ -139,7 +141,13 @@ public final class LedgerService implements AutoCloseable {
                 leads::wake);
         sweeper = new OlderDaySweeper(env, raft, replicas, remembered, upgrade.forErasers(genesis));
         intake = new Intake(
-                cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
+                cluster,
+                copies,
+                replicas,
+                lease,
+                this::hasRoom,
+                new LedgerMetrics(registry, copies.values()),
+                new HeapShares(env.maxHeapBytes()).requests());
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -174,10 +182,8 @@ public final class LedgerService implements AutoCloseable {
 
     /** See {@link NodeReport#room}. */
     public Space room() {
-        long slotBytes = copies.values().stream()
-                .mapToLong(copy -> copy.machine.slotBytes())
-                .sum();
-        return new Space(Math.max(0, memory().roomBytes() + slotBytes), capacity.diskRoomBytes());
+        long lentBytes = new MemoryShares(env.memoryBytes()).lentToLeaders();
+        return new Space(Math.max(0, capacity.slotBudgetBytes() - lentBytes), capacity.diskRoomBytes());
     }
 
     /** The memory that this node's copies take for their listeners. */
@@ -275,9 +281,14 @@ public final class LedgerService implements AutoCloseable {
                 || copy.shard.placement().target().getFirst().equals(self);
     }
 
+    private boolean isSuccessor(Copy copy) {
+        return copy.shard.placement().target().indexOf(self) == 1;
+    }
+
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
-        machines.divideMemory(capacity.memory(), this::isHeir, fitness.isAtEase());
+        collectIfLeadersAreShort();
+        machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
@@ -300,6 +311,24 @@ public final class LedgerService implements AutoCloseable {
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
+    }
+
+    /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */
+    private void collectIfLeadersAreShort() {
+        long ledBytes = copies.values().stream()
+                .filter(copy -> copy.replica.isLeader())
+                .mapToLong(copy -> copy.machine.neededBytes())
+                .sum();
+        if (ledBytes > Math.max(0, capacity.slotBudgetBytes())) {
+            capacity.makeRoomForLoad();
+            measure();
+        }
+    }
+
+    private long slotBytes() {
+        return copies.values().stream()
+                .mapToLong(copy -> copy.machine.slotBytes())
+                .sum();
     }
 
     private LongSummaryStatistics copyBytes() {
@@ -380,6 +409,11 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void filesGrew() {
             machines.filesGrew();
+        }
+
+        @Override
+        public boolean hasTooMuchUnwritten() {
+            return machines.hasTooMuchUnwritten();
         }
 
         @Override
