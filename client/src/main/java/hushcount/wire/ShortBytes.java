@@ -16,16 +16,28 @@ public final class ShortBytes {
             System.arraycopy(source, from, target, to, length);
             return;
         }
-        int last = length - Long.BYTES; int second = Math.min(Long.BYTES, last); int third = Math.min(HALF, last);
-    putLong(target, to, getLong(source, from)); putLong(target, to + second, getLong(source, from + second)); putLong(target, to + third, getLong(source, from + third)); putLong(target, to + last, getLong(source, from + last));
+        int last = length - Long.BYTES;
+        int second = Math.min(Long.BYTES, last);
+        int third = Math.min(HALF, last);
+        putLong(target, to, getLong(source, from));
+        putLong(target, to + second, getLong(source, from + second));
+        putLong(target, to + third, getLong(source, from + third));
+        putLong(target, to + last, getLong(source, from + last));
     }
 
     public static boolean equal(byte[] one, int inOne, byte[] other, int inOther, int length) {
         if (length < Long.BYTES || length > 2 * HALF) {
             return Arrays.equals(one, inOne, inOne + length, other, inOther, inOther + length);
         }
-        int last = length - Long.BYTES; return (differences(one, inOne, other, inOther, 0) | differences(one, inOne, other, inOther, Math.min(Long.BYTES, last)) | differences(one, inOne, other, inOther, Math.min(HALF, last)) | differences(one, inOne, other, inOther, last)) == 0;
+        int last = length - Long.BYTES;
+        return (differences(one, inOne, other, inOther, 0)
+                        | differences(one, inOne, other, inOther, Math.min(Long.BYTES, last))
+                        | differences(one, inOne, other, inOther, Math.min(HALF, last))
+                        | differences(one, inOne, other, inOther, last))
+                == 0;
     }
 
-    private static long differences(byte[] one, int inOne, byte[] other, int inOther, int skipped) { return getLong(one, inOne + skipped) ^ getLong(other, inOther + skipped); }
+    private static long differences(byte[] one, int inOne, byte[] other, int inOther, int skipped) {
+        return getLong(one, inOne + skipped) ^ getLong(other, inOther + skipped);
+    }
 }

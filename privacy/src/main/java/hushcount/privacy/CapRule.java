@@ -297,7 +297,8 @@ public final class CapRule {
             return 0;
         }
         int overlap = spaced ? charges.overlap(keyState & MINUTE_MASK, minute) : KeySpec.UNITS;
-        return Math.ceilDiv(2L * plays(keyState) * overlap * share, KeySpec.UNITS);
+        // Rounds up as Math.ceilDiv would, but without a branch that cannot be predicted.
+        return (2L * plays(keyState) * overlap * share + KeySpec.UNITS - 1) / KeySpec.UNITS;
     }
 
     /** An hour that is no longer remembered counts as full. */

@@ -15,7 +15,9 @@ public final class PlayHistory {
     private int latestMinute;
 
     public void clear() {
-        size = 0; atDayEnd = 0; latestMinute = 0;
+        size = 0;
+        atDayEnd = 0;
+        latestMinute = 0;
     }
 
     /** Adds one play. The order does not matter. */

@@ -16,25 +16,27 @@ public final class Credits {
     /** They take about 17 MB with ordinary names, and at most twice that. */
     private static final int CACHE_BITS = 17;
 
-    private static final int MOST_CACHED_BYTES = 256; 
+    private static final int MOST_CACHED_BYTES = 256;
 
     /** Marking more would hold up the day's first events for long. */
     private static final int MOST_MARKED_ITEMS = 20_000;
 
-    private final Catalogue catalogue; 
+    private final Catalogue catalogue;
     private final List<KeySpec> keys;
 
     /** By a hash of the item. Threads may overwrite each other's entries, which never change. */
     private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(1 << CACHE_BITS);
 
-    
     /** An item whose place in the cache is not among these has no key. It never changes. */
     private final BitSet placesWithKeys;
 
     public Credits(Catalogue catalogue, int day, List<KeySpec> keys) {
         this.catalogue = catalogue;
         this.keys = keys;
-        placesWithKeys = findPlacesWithKeys(day); for (int place = 0; place < cache.length(); place++) { cache.setPlain(place, ItemCredits.UNKNOWN); }
+        placesWithKeys = findPlacesWithKeys(day);
+        for (int place = 0; place < cache.length(); place++) {
+            cache.setPlain(place, ItemCredits.UNKNOWN);
+        }
     }
 
     /** On most days only the watch list needs the catalogue, and so few items have a key that the others need not be read. */
@@ -71,24 +73,28 @@ public final class Credits {
         }
         int loaded = 0;
         for (int event = from; event < to; event++) {
-            loaded += guesses[event].length ;
+            loaded += guesses[event].length;
         }
         for (int event = from; event < to; event++) {
             byte[] guess = guesses[event];
             loaded += guess.length == 0 ? 0 : guess[guess.length / 2] + guess[guess.length - 1];
         }
         // Keeps the JIT from dropping the loads.
-        if (loaded == Integer.MIN_VALUE) { throw new AssertionError("too few bytes are loaded for this sum"); }
+        if (loaded == Integer.MIN_VALUE) {
+            throw new AssertionError("too few bytes are loaded for this sum");
+        }
     }
 
     /** That item's {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}. */
-    public byte[] of(byte[] bytes, int from, int to, int place, byte[] guess) { if (ItemCredits.areOf(guess, bytes, from, to)) { 
+    public byte[] of(byte[] bytes, int from, int to, int place, byte[] guess) {
+        if (ItemCredits.areOf(guess, bytes, from, to)) {
             return guess;
         }
         List<Catalogue.Row> rows =
                 catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
         byte[] found = ItemCredits.write(bytes, from, to, rows, keys);
-        if (found.length <= MOST_CACHED_BYTES) { cache.setRelease(place, found);
+        if (found.length <= MOST_CACHED_BYTES) {
+            cache.setRelease(place, found);
         }
         return found;
     }

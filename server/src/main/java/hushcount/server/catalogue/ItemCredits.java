@@ -1,14 +1,13 @@
 package hushcount.server.catalogue;
 
-import hushcount.wire.ShortBytes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.WatchList;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
+import hushcount.wire.ShortBytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**

@@ -39,10 +39,14 @@ public final class DirectOutput extends OutputStream {
 
     private boolean closed;
 
-    public DirectOutput(Path file) throws IOException { this(file, hasSmallBlocks(file)); }
+    public DirectOutput(Path file) throws IOException {
+        this(file, hasSmallBlocks(file));
+    }
 
     /** @param direct what {@link DirectInput#worksFor} said of some file on the same disk. Asking reads the table of mounts. */
-    public DirectOutput(Path file, boolean direct) throws IOException { try { channel = open(file, direct);
+    public DirectOutput(Path file, boolean direct) throws IOException {
+        try {
+            channel = open(file, direct);
         } catch (IOException e) {
             memory.close();
             throw e;
@@ -60,9 +64,17 @@ public final class DirectOutput extends OutputStream {
         }
     }
 
-    private static boolean hasSmallBlocks(Path file) { try { return Files.getFileStore(Directories.parentOf(file)).getBlockSize() <= BLOCK_BYTES; } catch (IOException | UnsupportedOperationException e) { return false; } }
+    private static boolean hasSmallBlocks(Path file) {
+        try {
+            return Files.getFileStore(Directories.parentOf(file)).getBlockSize() <= BLOCK_BYTES;
+        } catch (IOException | UnsupportedOperationException e) {
+            return false;
+        }
+    }
 
-    private static FileChannel open(Path file, boolean direct) throws IOException { try { if (direct) {
+    private static FileChannel open(Path file, boolean direct) throws IOException {
+        try {
+            if (direct) {
                 return FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE, DIRECT);
             }
         } catch (IOException | UnsupportedOperationException e) {

@@ -34,7 +34,8 @@ final class BlockWriter implements AutoCloseable {
     private long blocks;
     private boolean finished;
 
-    BlockWriter(Path folder, DayKey key, StoredFile.Kind kind, long number, boolean direct, Traffic traffic) throws IOException {
+    BlockWriter(Path folder, DayKey key, StoredFile.Kind kind, long number, boolean direct, Traffic traffic)
+            throws IOException {
         this.kind = kind;
         this.number = number;
         this.cipher = key.stream(number, 0);

@@ -1,7 +1,6 @@
 package hushcount.server.ledger.files;
 
 import hushcount.server.ledger.slot.Repacker;
-import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,7 +46,13 @@ final class Checkpoint {
                 long freshIds = Ranges.share(slot.effects(), part, before.range());
                 var fresh = new FreshIds(freshIds);
                 var image = new SlotFiles.Image(writeImage(slot, part, fresh, growth), part, pace);
-                made.add(new SlotFiles(part, image, fileIds(part, fresh.window(), freshIds), view.layout().nextRun(), 0, before.generation() + 1));
+                made.add(new SlotFiles(
+                        part,
+                        image,
+                        fileIds(part, fresh.window(), freshIds),
+                        view.layout().nextRun(),
+                        0,
+                        before.generation() + 1));
             }
             return made;
         }
@@ -57,10 +62,6 @@ final class Checkpoint {
     List<StoredFile> written() {
         return written;
     }
-
-
-
-
 
     /** A slot whose filter must be refilled anyway is cut now if it would outgrow the limit before the next time. */
     private List<HashRange> partsOf(Repacker slot, double growth) {
@@ -127,11 +128,16 @@ final class Checkpoint {
 
     /** In its id files and its tail together. */
     private long idsIn(Repacker slot, HashRange part) {
-        return before.idFiles().stream().mapToLong(file -> file.idsOf(part)).sum() + Ranges.share(slot.effects(), part, before.range());
+        return before.idFiles().stream().mapToLong(file -> file.idsOf(part)).sum()
+                + Ranges.share(slot.effects(), part, before.range());
     }
 
     /** An estimate for the new images together. */
     private long imageBytes() {
-        return before.imageBytes() + before.tailBytes() / (view.layout().calibration().hasLargeCaps() ? SHRINKING_UNDER_LARGE_CAPS : SHRINKING_UNDER_SMALL_CAPS);
+        return before.imageBytes()
+                + before.tailBytes()
+                        / (view.layout().calibration().hasLargeCaps()
+                                ? SHRINKING_UNDER_LARGE_CAPS
+                                : SHRINKING_UNDER_SMALL_CAPS);
     }
 }

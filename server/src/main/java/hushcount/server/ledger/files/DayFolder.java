@@ -25,7 +25,7 @@ final class DayFolder {
     private final SecureRandom random;
     private final Traffic traffic;
     private volatile boolean exists;
-    private volatile @Nullable Boolean readsDirectly;
+    private volatile @Nullable Boolean bypassesCache;
 
     private DayFolder(Path parent, int day, DayKey key, SecureRandom random, Traffic traffic) {
         this.day = day;
@@ -67,17 +67,11 @@ final class DayFolder {
     }
 
     BlockWriter write(StoredFile.Kind kind) throws IOException {
-        return new BlockWriter(path, key, kind, random.nextLong(), traffic);
+        return new BlockWriter(path, key, kind, random.nextLong(), bypassesCache(), traffic);
     }
 
     BlockReader read(StoredFile file) throws IOException {
-        Path place = path.resolve(file.name());
-        Boolean direct = readsDirectly;
-        if (direct == null) {
-            direct = DirectInput.worksFor(place);
-            readsDirectly = direct;
-        }
-        return new BlockReader(place, file, key, direct, traffic);
+        return new BlockReader(path.resolve(file.name()), file, key, bypassesCache(), traffic);
     }
 
     void delete(StoredFile file) throws IOException {
@@ -102,6 +96,15 @@ final class DayFolder {
         if (Files.size(source) != file.diskBytes()) {
             throw new DamagedFileException(source, "its size differs from the manifest's");
         }
+    }
+
+    private boolean bypassesCache() {
+        Boolean known = bypassesCache;
+        if (known == null) {
+            known = DirectInput.worksFor(DayKeys.keyIn(path));
+            bypassesCache = known;
+        }
+        return known;
     }
 
     private static void link(Path link, Path existing) throws IOException {

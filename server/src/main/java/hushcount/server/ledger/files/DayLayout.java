@@ -1,7 +1,7 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.privacy.Calibration;
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param firstRun the number of the first of the runs, which are numbered in order
  * @param slots in the order of their ranges, which tile the shard's
  */
-record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<SlotFiles> slots) {
+record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<SlotFiles> slots) {
     // The tails' bytes over the images'. Longer tails make for fewer checkpoints, but take memory, disk, and time to
     // open.
     private static final double TAIL_SHARE_UNDER_SMALL_CAPS = 1.5;
@@ -37,16 +37,17 @@ record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<S
         firstRun = needed;
     }
 
-    static DayLayout empty(Calibration calibration,  HashRange range) {
-        return new DayLayout(
-                calibration,  0, List.of(), List.of(new SlotFiles(range, null, List.of(), 0, 0, 0)));
+    static DayLayout empty(Calibration calibration, HashRange range) {
+        return new DayLayout(calibration, 0, List.of(), List.of(new SlotFiles(range, null, List.of(), 0, 0, 0)));
     }
 
     long nextRun() {
         return firstRun + runs.size();
     }
 
-    int usualEffectBytes() { return EffectLayout.of(calibration).usualSize(); }
+    int usualEffectBytes() {
+        return EffectLayout.of(calibration).usualSize();
+    }
 
     List<Run> runsFrom(long number) {
         return runs.subList((int) (number - firstRun), runs.size());
@@ -105,7 +106,9 @@ record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<S
     }
 
     /** False once a heavy day is about a third over; see {@link #tailShare}. */
-    boolean hasMemoryToSpare() { return tailShare() >= LONGEST_TAIL_SHARE; }
+    boolean hasMemoryToSpare() {
+        return tailShare() >= LONGEST_TAIL_SHARE;
+    }
 
     /**
      * Heavy listeners fill a cluster's memory and disks only at midnight. Until then their tails may use the room that the
@@ -132,7 +135,6 @@ record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<S
     DayLayout withRun(Run run) {
         return new DayLayout(
                 calibration,
-                
                 firstRun,
                 Stream.concat(runs.stream(), Stream.of(run)).toList(),
                 slots.stream().map(slot -> slot.withRun(run, nextRun())).toList());
@@ -148,15 +150,15 @@ record DayLayout(Calibration calibration,  long firstRun, List<Run> runs, List<S
                             ? List.of(slot)
                             : successors.stream().map(this::withLaterRuns).toList());
         }
-        return new DayLayout(calibration,  firstRun, runs, List.copyOf(next));
+        return new DayLayout(calibration, firstRun, runs, List.copyOf(next));
     }
 
     DayLayout with(Calibration risen) {
-        return new DayLayout(risen,  firstRun, runs, slots);
+        return new DayLayout(risen, firstRun, runs, slots);
     }
 
     DayLayout narrowedTo(HashRange part) {
-        return new DayLayout(calibration,  firstRun, runs, within(part, slots));
+        return new DayLayout(calibration, firstRun, runs, within(part, slots));
     }
 
     private SlotFiles withLaterRuns(SlotFiles made) {

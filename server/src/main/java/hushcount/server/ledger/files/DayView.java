@@ -1,9 +1,9 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.ImageSource;
-import hushcount.server.ledger.slot.Repacker;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.ImageSource;
+import hushcount.server.ledger.slot.Repacker;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -31,11 +31,16 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
     Slot open(HashRange range, Limits limits) throws IOException {
         SlotFiles files = filesOf(range);
         SlotFiles.Image image = files.image();
-        long expectedIds = (files.tailBytes() + pendingBytesOf(files)) / layout.usualEffectBytes() + layout.longestTail(range, 0, limits);
-        Slot slot = image == null ? Slot.empty(layout.calibration(), range, expectedIds)
+        long expectedIds = (files.tailBytes() + pendingBytesOf(files)) / layout.usualEffectBytes()
+                + layout.longestTail(range, 0, limits);
+        Slot slot = image == null
+                ? Slot.empty(layout.calibration(), range, expectedIds)
                 : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image));
         try {
-            if (layout.hasMemoryToSpare()) { slot.growInHugePages(); } readTail(files, range, pending, true, slot::replay);
+            if (layout.hasMemoryToSpare()) {
+                slot.growInHugePages();
+            }
+            readTail(files, range, pending, true, slot::replay);
             return slot;
         } catch (IOException | RuntimeException e) {
             slot.close();
@@ -51,8 +56,13 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
 
     /** One that has the slot's image and runs, and those pending effects. */
     Repacker repackerOf(SlotFiles files, HashRange range, List<Piece> pieces) throws IOException {
-        long bytes = layout.runsFrom(files.firstRun()).stream().flatMap(run -> run.sectionsOf(range).stream()).mapToLong(section -> section.bytes).sum()
-                + overlapping(pieces, range).stream().mapToLong(piece -> piece.effects.length()).sum();
+        long bytes = layout.runsFrom(files.firstRun()).stream()
+                        .flatMap(run -> run.sectionsOf(range).stream())
+                        .mapToLong(section -> section.bytes)
+                        .sum()
+                + overlapping(pieces, range).stream()
+                        .mapToLong(piece -> piece.effects.length())
+                        .sum();
         var repacker = new Repacker(layout.calibration(), range, bytes);
         try {
             SlotFiles.Image image = files.image();
@@ -68,7 +78,9 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
     }
 
     private SlotFiles filesOf(HashRange range) {
-        return layout.slots().stream().filter(slot -> Ranges.covers(slot.range(), range)).findFirst()
+        return layout.slots().stream()
+                .filter(slot -> Ranges.covers(slot.range(), range))
+                .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no slot holds all of " + range));
     }
 
@@ -81,7 +93,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         };
     }
 
-    private void readTail(SlotFiles files, HashRange range, List<Piece> pieces, boolean makesFilters, Run.Taker taker) throws IOException {
+    private void readTail(SlotFiles files, HashRange range, List<Piece> pieces, boolean makesFilters, Run.Taker taker)
+            throws IOException {
         for (Run run : layout.runsFrom(files.firstRun())) {
             for (Run.Section section : run.sectionsOf(range)) {
                 run.read(folder, section, makesFilters, taker);
@@ -137,7 +150,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         }
     }
 
-    private static List<Piece> overlapping(List<Piece> pieces, HashRange range) { return pieces.stream()
+    private static List<Piece> overlapping(List<Piece> pieces, HashRange range) {
+        return pieces.stream()
                 .filter(piece -> Ranges.overlap(piece.range, range))
                 .toList();
     }

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
@@ -47,7 +46,6 @@ final class PendingEffects {
         }
     }
 
-    
     private final List<Piece> closed = new ArrayList<>();
     private long piecesDropped;
     private long bytes;
@@ -59,7 +57,7 @@ final class PendingEffects {
     private byte[][] buffers = new byte[0][];
     private int[] filled = new int[0];
 
-    PendingEffects( List<HashRange> slots) { 
+    PendingEffects(List<HashRange> slots) {
         scatterBy(slots);
     }
 
@@ -80,7 +78,7 @@ final class PendingEffects {
     /** Adds all of them, or throws and adds none. */
     void append(Effects effects) {
         requireFitting(effects);
-for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
             int slot = slotOf(effects.listenerHash(effect));
             int length = effects.next(effect) - effect;
             if (filled[slot] + length > buffers[slot].length) {
@@ -127,9 +125,12 @@ for (int effect = effects.offset(); effect < effects.end(); effect = effects.nex
     }
 
     private void requireFitting(Effects effects) {
-        
+
         var range = new HashRange(slots.getFirst().first(), slots.getLast().last());
-        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) { if (!effects.isWhole(effect)) { throw new IllegalArgumentException("an effect is cut short"); }
+        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+            if (!effects.isWhole(effect)) {
+                throw new IllegalArgumentException("an effect is cut short");
+            }
             if (!range.contains(effects.listenerHash(effect))) {
                 throw new IllegalArgumentException("an effect's listener lies outside " + range);
             }
@@ -162,7 +163,6 @@ for (int effect = effects.offset(); effect < effects.end(); effect = effects.nex
     }
 
     private Piece pieceOf(int slot, boolean isClosed) {
-        return new Piece(
-                slots.get(slot), new Effects(buffers[slot], 0, filled[slot]), isClosed);
+        return new Piece(slots.get(slot), new Effects(buffers[slot], 0, filled[slot]), isClosed);
     }
 }

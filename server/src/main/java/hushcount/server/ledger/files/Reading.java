@@ -41,7 +41,13 @@ public final class Reading implements AutoCloseable {
      * @param range one of {@link #slots}, or a part of one
      */
     public Slot open(int day, HashRange range) throws IOException {
-        DayView view = viewOf(day); try { return view.open(range, owner.limits()); } catch (IOException e) { owner.requireKept(day); throw e; }
+        DayView view = viewOf(day);
+        try {
+            return view.open(range, owner.limits());
+        } catch (IOException e) {
+            owner.requireKept(day);
+            throw e;
+        }
     }
 
     /**
@@ -50,10 +56,25 @@ public final class Reading implements AutoCloseable {
      * @throws AuditException if the effects fail
      */
     public void audit(int day, HashRange range) throws IOException {
-        DayView view = viewOf(day); try { view.audit(range); } catch (AuditException e) { throw e; } catch (IOException e) { owner.requireKept(day); throw e; }
+        DayView view = viewOf(day);
+        try {
+            view.audit(range);
+        } catch (AuditException e) {
+            throw e;
+        } catch (IOException e) {
+            owner.requireKept(day);
+            throw e;
+        }
     }
 
-    private DayView viewOf(int day) throws IOException { owner.requireKept(day); DayView view = views.get(day); if (view == null) { throw new IllegalArgumentException("day " + day + " has no effects, and so no slots"); } return view; }
+    private DayView viewOf(int day) throws IOException {
+        owner.requireKept(day);
+        DayView view = views.get(day);
+        if (view == null) {
+            throw new IllegalArgumentException("day " + day + " has no effects, and so no slots");
+        }
+        return view;
+    }
 
     /** Sets each query's mark to that of the day, in place of any that it had. Their listeners must be this shard's. */
     public void findIds(int day, IdQueries queries) throws IOException {

@@ -66,8 +66,9 @@ final class Run {
                 }
                 sections.add(new Section(slot.getKey(), offset, writer.position() - offset));
                 if (isSearched) {
-                    var filter = new RunFilter(
-                            slot.getValue().stream().mapToLong(Effects::mostCount).sum());
+                    var filter = new RunFilter(slot.getValue().stream()
+                            .mapToLong(Effects::mostCount)
+                            .sum());
                     slot.getValue().forEach(filter::add);
                     sections.getLast().filter = filter;
                 }
@@ -107,7 +108,7 @@ final class Run {
         return bytes;
     }
 
-    private void read(DayFolder folder, Section section,  Taker taker) throws IOException {
+    private void read(DayFolder folder, Section section, Taker taker) throws IOException {
         try (BlockReader reader = folder.read(file)) {
             var window = new Window(reader, section.offset, section.offset + section.bytes);
             // Asking for a byte more than is left reads on, behind the start of an effect that the window has cut.
@@ -120,7 +121,7 @@ final class Run {
     }
 
     /** @param makesFilter whether to leave the section with a filter, for look-ups to come */
-    void read(DayFolder folder, Section section,  boolean makesFilter, Taker taker) throws IOException {
+    void read(DayFolder folder, Section section, boolean makesFilter, Taker taker) throws IOException {
         if (!makesFilter || section.filter != null) {
             read(folder, section, taker);
             return;

@@ -92,8 +92,7 @@ public final class ShardFiles implements AutoCloseable {
         days.computeIfAbsent(
                         day,
                         _ -> new StoredDay(
-                                DayFolder.planned(folder, day, random, traffic),
-                                DayLayout.empty(calibration,  range)))
+                                DayFolder.planned(folder, day, random, traffic), DayLayout.empty(calibration, range)))
                 .append(calibration, committed);
     }
 

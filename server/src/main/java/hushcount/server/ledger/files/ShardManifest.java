@@ -26,10 +26,10 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
     private static final FileFormat FORMAT = new FileFormat("HCLM", 1);
 
     /** A {@link DayLayout} whose runs have not been opened. */
-    record Day(Calibration calibration,  long firstRun, List<StoredFile> runs, List<SlotFiles> slots) {
+    record Day(Calibration calibration, long firstRun, List<StoredFile> runs, List<SlotFiles> slots) {
         static Day of(DayLayout layout) {
             List<StoredFile> runs = layout.runs().stream().map(Run::file).toList();
-            return new Day(layout.calibration(),  layout.firstRun(), runs, layout.slots());
+            return new Day(layout.calibration(), layout.firstRun(), runs, layout.slots());
         }
 
         /** Links its files from the snapshot into the folder, and reads the runs' indexes. */

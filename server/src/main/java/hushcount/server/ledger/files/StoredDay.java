@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.Effects;
 import java.util.ArrayList;
@@ -25,7 +24,7 @@ final class StoredDay {
     StoredDay(DayFolder folder, DayLayout layout) {
         this.folder = folder;
         this.layout = layout;
-        this.pending = new PendingEffects( layout.ranges());
+        this.pending = new PendingEffects(layout.ranges());
     }
 
     DayFolder folder() {

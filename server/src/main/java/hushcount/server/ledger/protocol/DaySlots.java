@@ -74,8 +74,6 @@ final class DaySlots {
     /** For each open slot, the effects that it has yet to replay. It is empty while none has any. */
     private ByteWriter[] unreplayed = {};
 
-    
-
     DaySlots(int day) {
         this.day = day;
     }
@@ -152,7 +150,9 @@ final class DaySlots {
         }
         for (int effect = effects.offset(); effect < effects.end() && open.length > 0; effect = effects.next(effect)) {
             int number = numberOf(effects.listenerHash(effect));
-            int at = unreplayed[number].reserve(effects.next(effect) - effect); effects.copy(effect, unreplayed[number].array(), at); if (at >= EFFECTS_A_REPLAY * Effects.LEAST_BYTES) {
+            int at = unreplayed[number].reserve(effects.next(effect) - effect);
+            effects.copy(effect, unreplayed[number].array(), at);
+            if (at >= EFFECTS_A_REPLAY * Effects.LEAST_BYTES) {
                 replayInto(number);
             }
         }

@@ -19,14 +19,14 @@ final class Draft {
         final ByteWriter effects;
 
         private final int day;
-        
+
         private final Rows.Writer rows;
         private final IdIndex index = new IdIndex();
         private long bytesAhead;
 
         private Day(int day, int effectBytes) {
             this.day = day;
-            
+
             int events = day == Minutes.day(openMinute) ? expectedEvents : 0;
             effects = new ByteWriter(events * effectBytes);
             // A row is usually shorter than its effect.

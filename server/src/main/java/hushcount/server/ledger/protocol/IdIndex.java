@@ -43,7 +43,14 @@ final class IdIndex {
             cells = new int[Math.max(FEWEST_CELLS, 8 * Integer.highestOneBit(effects.mostCount()))];
             indexedBytes = 0;
         }
-        for (int effect = effects.offset() + indexedBytes; effect < effects.end(); effect = effects.next(effect)) { int cell = home(effects.listenerHash(effect), effects.id(effect)); while (cells[cell] != 0) { cell = (cell + 1) & (cells.length - 1); } cells[cell] = effect + 1; } indexedBytes = effects.length();
+        for (int effect = effects.offset() + indexedBytes; effect < effects.end(); effect = effects.next(effect)) {
+            int cell = home(effects.listenerHash(effect), effects.id(effect));
+            while (cells[cell] != 0) {
+                cell = (cell + 1) & (cells.length - 1);
+            }
+            cells[cell] = effect + 1;
+        }
+        indexedBytes = effects.length();
     }
 
     private int home(long listenerHash, long id) {

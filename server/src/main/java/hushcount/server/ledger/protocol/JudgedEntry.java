@@ -86,8 +86,7 @@ public record JudgedEntry(Position position, Advance advance, List<Stamp> stamps
         List<Stamp> stamps = Stream.generate(() -> new Stamp(in.readLong(), in.readLong()))
                 .limit(in.readCount())
                 .toList();
-        List<DayHead> heads = Stream.generate(
-                        () -> new DayHead(in.readVarint(), in.readVarint(), Rows.readFrom(in)))
+        List<DayHead> heads = Stream.generate(() -> new DayHead(in.readVarint(), in.readVarint(), Rows.readFrom(in)))
                 .limit(in.readCount())
                 .toList();
         List<DayPart> days = new ArrayList<>();

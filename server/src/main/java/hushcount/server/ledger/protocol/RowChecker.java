@@ -9,7 +9,6 @@ import hushcount.privacy.Timetable;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
-import hushcount.wire.SipLanes;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,8 @@ final class RowChecker {
     private Map.@Nullable Entry<Calibration, SampleAudit> audit;
 
     RowChecker(Genesis.HashKey countKey) {
-        this.countKey = countKey; hasher = new RowHasher(countKey, BLOCK);
+        this.countKey = countKey;
+        hasher = new RowHasher(countKey, BLOCK);
         reservedKeys = new ReservedKey.Table(countKey);
     }
 
@@ -55,7 +55,7 @@ final class RowChecker {
                 throw new MismatchException("it has rows of a minute that is sealed, or of another day");
             }
             int count = readBlock(in);
-            hasher.hash( rows.bytes(), starts, lengths, count, hashes);
+            hasher.hash(rows.bytes(), starts, lengths, count, hashes);
             int minuteOfDay = Minutes.ofDay(minute);
             requireWatched(part, calibration, minuteOfDay, count);
             for (int row = 0; row < count && !isErased; row++) {

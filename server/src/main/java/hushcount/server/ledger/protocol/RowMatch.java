@@ -41,7 +41,7 @@ final class RowMatch {
     /** The effect that the last row belonged to. */
     private int effect = -1;
 
-private int nextEffect;
+    private int nextEffect;
 
     private long owed;
     /** A bit for each key index and tier for which that effect has had the row that it allows. */
@@ -63,7 +63,8 @@ private int nextEffect;
         Parameters parameters = calibration.parameters();
         this.reservedKeys = reservedKeys;
         rows = part.rows().bytes();
-        effects = part.effects(); nextEffect = effects.offset();
+        effects = part.effects();
+        nextEffect = effects.offset();
         layout = EffectLayout.of(calibration);
         fields = new FieldHasher(parameters, salt);
         this.samples = samples;
@@ -116,7 +117,9 @@ private int nextEffect;
         owedGroupIndex = hasGroups[keyIndex] ? Tallies.indexOfTier(tier, keyIndex, true) : NO_GROUP_ROW;
         boolean isDue =
                 samples.usesCapacity(keyIndex, tier) ? takeOwed(FIRST_TALLY + keyIndex) : takeOnce(keyIndex, tier);
-        return isDue && effects.touches(effect, keyIndex) && samples.mayTally(
+        return isDue
+                && effects.touches(effect, keyIndex)
+                && samples.mayTally(
                         keyIndex,
                         tier,
                         (effects.countedKeys(effect) >>> keyIndex & 1) != 0,
@@ -165,7 +168,12 @@ private int nextEffect;
 
     /** Returns false if no effect is left that owes a row. */
     private boolean turnToOwingEffect() {
-        while (owed == 0 && nextEffect < effects.end()) { effect = nextEffect; if (!layout.isWellFormed(effects, effect)) { throw new MismatchException("an effect does not fit the day's keys"); } nextEffect = effects.next(effect);
+        while (owed == 0 && nextEffect < effects.end()) {
+            effect = nextEffect;
+            if (!layout.isWellFormed(effects, effect)) {
+                throw new MismatchException("an effect does not fit the day's keys");
+            }
+            nextEffect = effects.next(effect);
             usedTiers = 0;
             allowsDelayClass = false;
             int sampled = effects.samples(effect);

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Tree;
 import hushcount.privacy.PlayHistory;
+import hushcount.privacy.Tree;
 import hushcount.server.store.RawMemory;
 
 /**
@@ -41,14 +41,15 @@ final class CompactList {
     private static final int COMPARED_WORDS = 3 * WORDS_IN_LONG;
 
     private static final long WORD_BITS_MASK = EACH_WORD * ((1 << BITS_IN_WORD) - 1);
-    
 
     /** By code, in a list that keeps no minutes. */
     private static final int[] COUNTS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 24, 48, 96, 192};
 
     private CompactList() {}
 
-    static int countOf(int code) { return COUNTS[code]; }
+    static int countOf(int code) {
+        return COUNTS[code];
+    }
 
     static int shape(int words, boolean hasWideDirectory) {
         return words << 1 | (hasWideDirectory ? 1 : 0);
@@ -92,7 +93,10 @@ final class CompactList {
     }
 
     /** Lists the words that a search will read, once the directory has been fetched. */
-    static void listWords(long list, int shape, int bits, long play, Lines lines) { int start = start(list, shape, bits, bucketOf(play, bits)); lines.add(word(list, start), word(list, start + COMPARED_WORDS - 1)); }
+    static void listWords(long list, int shape, int bits, long play, Lines lines) {
+        int start = start(list, shape, bits, bucketOf(play, bits));
+        lines.add(word(list, start), word(list, start + COMPARED_WORDS - 1));
+    }
 
     /** Adds the plays that have the key's short fingerprint, each at the last minute of its span. */
     static void collect(long list, int shape, int reference, long play, int bits, PlayHistory history) {
@@ -129,8 +133,11 @@ final class CompactList {
     }
 
     private static void addPlays(int code, int reference, PlayHistory history) {
-        if (reference == NO_MINUTES) { history.addSeveral(Tree.MINUTES - 1, COUNTS[code]); return; }
-int isPair = (FIRST_PAIR_CODE - 1 - code) >>> (Integer.SIZE - 1);
+        if (reference == NO_MINUTES) {
+            history.addSeveral(Tree.MINUTES - 1, COUNTS[code]);
+            return;
+        }
+        int isPair = (FIRST_PAIR_CODE - 1 - code) >>> (Integer.SIZE - 1);
         history.addOneOrTwo(lastMinuteOf(code - isPair * FIRST_PAIR_CODE, reference), 1 + isPair);
     }
 

@@ -14,7 +14,8 @@ import java.util.Arrays;
 final class CompactListWriter {
     private static final int SPANS_WITH_PAIRS = CODE_MASK + 1 - FIRST_PAIR_CODE;
 
-    private final int bits; private final boolean keepsMinutes;
+    private final int bits;
+    private final boolean keepsMinutes;
     private final PlayHistory history = new PlayHistory();
     private final int[] playsInSpan = new int[FIRST_PAIR_CODE];
     /** At first the words that each bucket has gained, in the entry after its own. In the end, where each bucket starts. */
@@ -25,7 +26,9 @@ final class CompactListWriter {
     /** The address of the next word. */
     private long out;
 
-    CompactListWriter(Precision precision) { bits = precision.heavyBits(); keepsMinutes = precision.keepsMinutes();
+    CompactListWriter(Precision precision) {
+        bits = precision.heavyBits();
+        keepsMinutes = precision.keepsMinutes();
         starts = new int[CompactList.buckets(bits) + 1];
     }
 
@@ -57,8 +60,8 @@ final class CompactListWriter {
     int merge(long old, int oldShape, int oldReference, NewPlays news, long target, int newReference) {
         begin(target, newReference);
         // No code is above the mask, so counts stay as they are.
-int lastSpan = keepsMinutes ? spanOf(oldReference) : CODE_MASK;
-int readBy = keepsMinutes ? oldReference : CompactList.NO_MINUTES;
+        int lastSpan = keepsMinutes ? spanOf(oldReference) : CODE_MASK;
+        int readBy = keepsMinutes ? oldReference : CompactList.NO_MINUTES;
         int copied = 0;
         for (int next = 0; next < news.count(); ) {
             int fingerprint = (int) news.fingerprint(next);
@@ -138,7 +141,11 @@ int readBy = keepsMinutes ? oldReference : CompactList.NO_MINUTES;
         }
     }
 
-    private void writeKey(int fingerprint) { if (!keepsMinutes) { writeCount(fingerprint); return; }
+    private void writeKey(int fingerprint) {
+        if (!keepsMinutes) {
+            writeCount(fingerprint);
+            return;
+        }
         if (history.plays() == 1) {
             writeWord(fingerprint, spanOf(history.minute(0)));
             return;

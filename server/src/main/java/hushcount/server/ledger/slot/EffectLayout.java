@@ -31,7 +31,9 @@ public record EffectLayout(int keys) {
             return false;
         }
         int last = 0;
-        for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect); change < end; change += Effects.CHANGE_BYTES) {
+        for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect);
+                change < end;
+                change += Effects.CHANGE_BYTES) {
             int keyIndex = Play.keyIndex(effects.play(change));
             if (keyIndex <= last || keyIndex >= keys) {
                 return false;

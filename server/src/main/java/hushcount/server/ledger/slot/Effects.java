@@ -1,6 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.SampleAudit;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
 import java.util.Objects;
@@ -86,7 +85,9 @@ public record Effects(byte[] bytes, int offset, int length) {
     }
 
     /** Whether the effect ends within this view. */
-public boolean isWhole(int effect) { return effect + LEAST_BYTES <= end() && next(effect) <= end(); }
+    public boolean isWhole(int effect) {
+        return effect + LEAST_BYTES <= end() && next(effect) <= end();
+    }
 
     /** Every effect, where speed does not matter. */
     public IntStream stream() {

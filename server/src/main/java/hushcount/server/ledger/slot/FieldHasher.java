@@ -54,18 +54,28 @@ public final class FieldHasher {
     /** The bytes begin with the value's length. */
     private static long hashField(long seed, byte[] key, int from, int to) {
         int last = to - from - Long.BYTES;
-        if (last < 0 || last > 3 * Long.BYTES) { return hashByWords(seed, key, from, to); }
+        if (last < 0 || last > 3 * Long.BYTES) {
+            return hashByWords(seed, key, from, to);
+        }
         // Four words that may overlap cover the usual field, with no branch on its length.
         long other = seed * seed + seed + 1;
         return Hashing.mix(
-                folded(LittleEndian.getLong(key, from) ^ seed, LittleEndian.getLong(key, from + Math.min(Long.BYTES, last)) ^ other),
-                folded(LittleEndian.getLong(key, from + Math.min(2 * Long.BYTES, last)) ^ seed, LittleEndian.getLong(key, from + last) ^ other));
+                folded(
+                        LittleEndian.getLong(key, from) ^ seed,
+                        LittleEndian.getLong(key, from + Math.min(Long.BYTES, last)) ^ other),
+                folded(
+                        LittleEndian.getLong(key, from + Math.min(2 * Long.BYTES, last)) ^ seed,
+                        LittleEndian.getLong(key, from + last) ^ other));
     }
 
     /** The two halves of a 128-bit product, joined. */
-    private static long folded(long first, long second) { return (first * second) ^ Math.multiplyHigh(first, second); }
+    private static long folded(long first, long second) {
+        return (first * second) ^ Math.multiplyHigh(first, second);
+    }
 
-    private static long hashByWords(long seed, byte[] key, int from, int to) { long hash = seed; int at = from;
+    private static long hashByWords(long seed, byte[] key, int from, int to) {
+        long hash = seed;
+        int at = from;
         for (; at + Long.BYTES <= to; at += Long.BYTES) {
             hash = Hashing.mix(hash, LittleEndian.getLong(key, at));
         }

@@ -15,8 +15,6 @@ final class Hashing {
         return mixed ^ mixed >>> 32;
     }
 
-
-
     /** A number below the bound, from the high half of a hash. */
     static int below(long hash, int bound) {
         return (int) (((hash >>> Integer.SIZE) * bound) >>> Integer.SIZE);

@@ -65,7 +65,9 @@ final class HeadLayout {
         return head + ACCOUNTS + (long) accountBytes * keyIndex;
     }
 
-    boolean isShapedAs(HeadLayout other) { return headBytes == other.headBytes; }
+    boolean isShapedAs(HeadLayout other) {
+        return headBytes == other.headBytes;
+    }
 
     /** An effect's play, with the fingerprint that this account knows its key by. */
     long fingerprinted(long account, long listenerHash, long play) {
@@ -73,7 +75,9 @@ final class HeadLayout {
     }
 
     /** @param firstPlay the one that becomes the origin if the account has none */
-    long origin(long account, long firstPlay) { return keys == 1 ? 0 : Account.originOr(account, firstPlay); }
+    long origin(long account, long firstPlay) {
+        return keys == 1 ? 0 : Account.originOr(account, firstPlay);
+    }
 
     /** Comes before an account's plays are counted, with each of them in an effect's form. */
     void noteOrigin(long account, long play) {

@@ -1,10 +1,10 @@
 package hushcount.server.ledger.slot;
 
-import java.util.Arrays;
-import java.lang.foreign.MemorySegment;
-import hushcount.server.store.NativeMemory;
 import hushcount.privacy.Calibration;
+import hushcount.server.store.NativeMemory;
 import hushcount.server.store.RawMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * A Bloom filter of a slot's ids, which spares reads of the files that hold them. An id sets one bit in each of the
@@ -15,7 +15,6 @@ import hushcount.server.store.RawMemory;
  * node that is already short of time.
  */
 final class IdFilter {
-    
 
     /** A full filter takes about 2 in 1,000 new ids for known ones. It is half of a heavy listener's memory. */
     private static final int BITS_UNDER_LARGE_CAPS = 14;
@@ -39,10 +38,13 @@ final class IdFilter {
     record Size(int lines, long room) {
         static Size of(Calibration day, long ids) {
             int bits = day.hasLargeCaps() ? BITS_UNDER_LARGE_CAPS : AMPLE_BITS;
-            return new Size(Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), ids + ids / GRACE_DIVISOR);
+            return new Size(
+                    Math.toIntExact(Math.max(1, Math.ceilDiv(ids * bits, LINE_BITS))), ids + ids / GRACE_DIVISOR);
         }
 
-        long bytes() { return (long) RawMemory.LINE_BYTES * lines; }
+        long bytes() {
+            return (long) RawMemory.LINE_BYTES * lines;
+        }
     }
 
     /** How many more ids the last layer takes. */
@@ -64,11 +66,17 @@ final class IdFilter {
         locate();
     }
 
-    static long hash(long listenerHash, long id) { return Hashing.mix(listenerHash, id); }
+    static long hash(long listenerHash, long id) {
+        return Hashing.mix(listenerHash, id);
+    }
 
-    Size size() { return new Size(lines, room); }
+    Size size() {
+        return new Size(lines, room);
+    }
 
-    MemorySegment firstLayer() { return NativeMemory.ALL.asSlice(start, size().bytes()); }
+    MemorySegment firstLayer() {
+        return NativeMemory.ALL.asSlice(start, size().bytes());
+    }
 
     /** Takes another layer from the region that holds this filter, which may move. */
     void addLayer(Region region) {
@@ -104,7 +112,12 @@ final class IdFilter {
     }
 
     /** Lists the id's lines in the first and the last layer. */
-    void list(long hash, Lines wanted) { wanted.add(line(start, lines, hash)); if (lastStart != start) { wanted.add(line(lastStart, lastLines, hash)); } }
+    void list(long hash, Lines wanted) {
+        wanted.add(line(start, lines, hash));
+        if (lastStart != start) {
+            wanted.add(line(lastStart, lastLines, hash));
+        }
+    }
 
     void add(long hash) {
         long line = line(lastStart, lastLines, hash);
@@ -117,7 +130,11 @@ final class IdFilter {
     }
 
     /** The same for the first hashes of an array, whose lines are fetched together. */
-    void addAll(long[] hashes, int count, Lines wanted) { for (int at = 0; at < count; at++) { wanted.add(line(lastStart, lastLines, hashes[at])); } wanted.fetch();
+    void addAll(long[] hashes, int count, Lines wanted) {
+        for (int at = 0; at < count; at++) {
+            wanted.add(line(lastStart, lastLines, hashes[at]));
+        }
+        wanted.fetch();
         for (int at = 0; at < count; at++) {
             add(hashes[at]);
         }
@@ -146,7 +163,10 @@ final class IdFilter {
     }
 
     private static void set(long line, int word, long bits) {
-        RawMemory.putLong(line, Long.BYTES * word, RawMemory.getLong(line, Long.BYTES * word) | 1L << (bits >>> (BITS_TO_PICK_BIT * word)));
+        RawMemory.putLong(
+                line,
+                Long.BYTES * word,
+                RawMemory.getLong(line, Long.BYTES * word) | 1L << (bits >>> (BITS_TO_PICK_BIT * word)));
     }
 
     private static long line(long layer, int layerLines, long hash) {
@@ -154,16 +174,24 @@ final class IdFilter {
     }
 
     /** Nearly every new id fails in the first half of its line. */
-    private static boolean has(long line, long hash) { long bits = bits(hash); return hasFour(line, 0, bits) && hasFour(line, WORDS / 2, bits); }
+    private static boolean has(long line, long hash) {
+        long bits = bits(hash);
+        return hasFour(line, 0, bits) && hasFour(line, WORDS / 2, bits);
+    }
 
     private static boolean hasFour(long line, int word, long bits) {
-        return (shifted(line, word, bits) & shifted(line, word + 1, bits) & shifted(line, word + 2, bits) & shifted(line, word + 3, bits) & 1) != 0;
+        return (shifted(line, word, bits)
+                        & shifted(line, word + 1, bits)
+                        & shifted(line, word + 2, bits)
+                        & shifted(line, word + 3, bits)
+                        & 1)
+                != 0;
     }
 
     /** A word of the line, with the id's bit in the lowest place. */
-    private static long shifted(long line, int word, long bits) { return RawMemory.getLong(line, Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word)); }
-
-
+    private static long shifted(long line, int word, long bits) {
+        return RawMemory.getLong(line, Long.BYTES * word) >>> (bits >>> (BITS_TO_PICK_BIT * word));
+    }
 
     /** Ids of one line agree in the hash's high bits, so the bits within the line come from a further product. */
     private static long bits(long hash) {

@@ -35,20 +35,35 @@ record ImageTrailer(int keys, long recordBytes, int listeners, int largestSizeBi
         if (version != VERSION) {
             throw new IOException("a slot's image has version " + version + ", and this hushcount reads " + VERSION);
         }
-        var trailer = new ImageTrailer(in.getInt(), in.getLong(), in.getInt(), in.getInt(), in.getLong(), new IdFilter.Size(in.getInt(), in.getLong()));
+        var trailer = new ImageTrailer(
+                in.getInt(),
+                in.getLong(),
+                in.getInt(),
+                in.getInt(),
+                in.getLong(),
+                new IdFilter.Size(in.getInt(), in.getLong()));
         if (trailer.keys != keys) {
             throw new IOException("a slot's image is of a day with another number of rollups");
         }
         if (trailer.imageBytes() != image.byteSize()) {
-            throw new IOException("a slot's image has " + image.byteSize() + " bytes, and its trailer says " + trailer.imageBytes());
+            throw new IOException(
+                    "a slot's image has " + image.byteSize() + " bytes, and its trailer says " + trailer.imageBytes());
         }
         return trailer;
     }
 
     MemorySegment encode() {
-        return MemorySegment.ofArray(ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(VERSION).putInt(keys).putLong(recordBytes).putInt(listeners).putInt(largestSizeBits).putLong(salt)
-                .putInt(filter.lines()).putLong(filter.room()).array());
+        return MemorySegment.ofArray(ByteBuffer.allocate(BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(VERSION)
+                .putInt(keys)
+                .putLong(recordBytes)
+                .putInt(listeners)
+                .putInt(largestSizeBits)
+                .putLong(salt)
+                .putInt(filter.lines())
+                .putLong(filter.room())
+                .array());
     }
 
     ImageTrailer withRecords(long bytes, int count) {

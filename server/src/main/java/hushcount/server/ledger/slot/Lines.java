@@ -18,9 +18,16 @@ final class Lines {
         addresses = new long[capacity];
     }
 
-    void add(long address) { addresses[count++] = address; }
+    void add(long address) {
+        addresses[count++] = address;
+    }
 
-    void add(long first, long second) { int at = count; addresses[at] = first; addresses[at + 1] = second; count = at + 2; }
+    void add(long first, long second) {
+        int at = count;
+        addresses[at] = first;
+        addresses[at + 1] = second;
+        count = at + 2;
+    }
 
     /** Loads the lines that were added, and forgets them. */
     void fetch() {
@@ -28,15 +35,23 @@ final class Lines {
         for (int at = 0; at < count; at++) {
             loaded += RawMemory.getByte(addresses[at]);
         }
-        keep(loaded); count = 0; }
+        keep(loaded);
+        count = 0;
+    }
 
     /** Loads a stretch of memory. That also pays before it is written, since a store that misses the cache holds up all later ones. */
     static void fetchAll(long address, int bytes) {
         int loaded = 0;
-        for (int at = 0; at < bytes; at += RawMemory.LINE_BYTES) { loaded += RawMemory.getByte(address + at); }
+        for (int at = 0; at < bytes; at += RawMemory.LINE_BYTES) {
+            loaded += RawMemory.getByte(address + at);
+        }
         keep(loaded);
     }
 
     /** The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere. */
-    private static void keep(int loaded) { if (loaded == impossibleSum) { throw new AssertionError("too few bytes are loaded for this sum"); } }
+    private static void keep(int loaded) {
+        if (loaded == impossibleSum) {
+            throw new AssertionError("too few bytes are loaded for this sum");
+        }
+    }
 }

@@ -31,10 +31,18 @@ final class Listeners {
     }
 
     /** Lists the lines that a search will read. */
-    static void listIndex(Region region, long indexHash, Lines lines) { long home = Cells.home(indexHash, region.indexBits); lines.add(region.index + home, region.index + Cells.after(home, REACH, region.indexBits)); }
+    static void listIndex(Region region, long indexHash, Lines lines) {
+        long home = Cells.home(indexHash, region.indexBits);
+        lines.add(region.index + home, region.index + Cells.after(home, REACH, region.indexBits));
+    }
 
     /** The same for a head. */
-    static void listHead(long head, int headBytes, Lines lines) { lines.add(head, head + headBytes - 1); for (int at = RawMemory.LINE_BYTES; at < headBytes; at += RawMemory.LINE_BYTES) { lines.add(head + at); } }
+    static void listHead(long head, int headBytes, Lines lines) {
+        lines.add(head, head + headBytes - 1);
+        for (int at = RawMemory.LINE_BYTES; at < headBytes; at += RawMemory.LINE_BYTES) {
+            lines.add(head + at);
+        }
+    }
 
     /** The likely number of a listener, or {@link #ABSENT}. It reads no head, so only {@link #find} is sure. */
     static int guess(Region region, long indexHash) {

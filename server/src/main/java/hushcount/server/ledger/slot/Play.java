@@ -24,7 +24,6 @@ final class Play {
     private static final int PRICE_SHIFT = 12;
     private static final int KEY_INDEX_SHIFT = 18;
     private static final int FINGERPRINT_SHIFT = Long.SIZE - FINGERPRINT_BITS;
-    
 
     private Play() {}
 
@@ -46,15 +45,15 @@ final class Play {
         return (Hashing.mix(listenerHash, (play & KEY_MASK) - (origin & KEY_MASK)) & KEY_MASK) | (play & ~KEY_MASK);
     }
 
-
-
     /** The first bits of the fingerprint. */
     static long fingerprint(long play, int bits) {
         return play >>> (Long.SIZE - bits);
     }
 
     /** For two plays of one account, in the same form. */
-    static boolean areOnOneKey(long first, long second) { return ((first ^ second) & KEY_MASK) == 0; }
+    static boolean areOnOneKey(long first, long second) {
+        return ((first ^ second) & KEY_MASK) == 0;
+    }
 
     static int keyIndex(long play) {
         return (int) play >>> KEY_INDEX_SHIFT & (Parameters.MAX_KEYS - 1);

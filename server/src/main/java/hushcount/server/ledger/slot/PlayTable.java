@@ -105,7 +105,9 @@ final class PlayTable {
     private static void grow(Region region, long account, int sizeBits) {
         int largerBits = Math.max(SECOND_SIZE_BITS, sizeBits + 1);
         long larger = region.allocateCells(largerBits);
-        Lines.fetchAll(Account.table(account), (int) Cells.bytes(sizeBits)); Lines.fetchAll(larger, (int) Cells.bytes(largerBits)); Cells.move(Account.table(account), sizeBits, larger, largerBits, HASH_MASK);
+        Lines.fetchAll(Account.table(account), (int) Cells.bytes(sizeBits));
+        Lines.fetchAll(larger, (int) Cells.bytes(largerBits));
+        Cells.move(Account.table(account), sizeBits, larger, largerBits, HASH_MASK);
         region.freeCells(Account.table(account), sizeBits);
         Account.setTable(account, larger, largerBits);
     }

@@ -1,9 +1,9 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Tree;
-import hushcount.privacy.Publishing;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Tree;
 import java.util.stream.IntStream;
 
 /**
@@ -54,19 +54,28 @@ record Precision(int heavyBits, int lightPlays, boolean keepsMinutes) {
             points = Math.min(points, Math.max(MOST_POINTS_FOR_DAILY_KEYS, mostPoints(day.caps())));
         }
         int bitsOfPoints = Integer.SIZE - Integer.numberOfLeadingZeros(points - 1);
-        int bits = Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
+        int bits =
+                Math.max(LEAST_BITS, bitsOfPoints + (caps.perKey() <= STRICT_PER_KEY ? STRICT_SPARE_BITS : SPARE_BITS));
         // With fewer plays than buckets, a compact list would consist largely of its directory.
         return new Precision(bits, Math.min(CompactList.buckets(bits), Account.MOST_COUNTED_PLAYS - 1), keepsMinutes);
     }
 
     /** A precision must be the same all day, so it suits the most that the points may rise to. */
-    private static int mostPoints(Caps caps) { return caps.points() * caps.largestRise(); }
+    private static int mostPoints(Caps caps) {
+        return caps.points() * caps.largestRise();
+    }
 
     /** Under small caps, every listener stays light. */
-    boolean hasHeavyListeners() { return lightPlays < Integer.MAX_VALUE; }
+    boolean hasHeavyListeners() {
+        return lightPlays < Integer.MAX_VALUE;
+    }
 
     /** @param figures of an {@link Account} */
-    boolean isHeavy(long figures) { return Account.plays(figures) > lightPlays; }
+    boolean isHeavy(long figures) {
+        return Account.plays(figures) > lightPlays;
+    }
 
-    int keptMinute(long play) { return keepsMinutes ? Play.minute(play) : Tree.MINUTES - 1; }
+    int keptMinute(long play) {
+        return keepsMinutes ? Play.minute(play) : Tree.MINUTES - 1;
+    }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.server.store.RawMemory;
 import hushcount.wire.EventColumns;
 
 /**
@@ -33,12 +32,21 @@ final class Prefetcher {
     }
 
     void fetch(Slot[] slots, EventColumns events, long[][] keyHashes) {
-        listFiltersAndIndexes(slots, events); lines.fetch();
-        listHeads(events.size()); lines.fetch();
+        listFiltersAndIndexes(slots, events);
+        lines.fetch();
+        listHeads(events.size());
+        lines.fetch();
         for (int keyIndex = 0; keyIndex < layout.keys; keyIndex++) {
             int count = listKeyed(keyHashes[keyIndex], events.size());
             hashKeys(keyIndex, events.listenerHashes, keyHashes[keyIndex], count);
-            listTables(keyIndex, count); if (layout.precisions[keyIndex].hasHeavyListeners()) { listDirectories(keyIndex, count); lines.fetch(); listWords(keyIndex, count); } lines.fetch(); }
+            listTables(keyIndex, count);
+            if (layout.precisions[keyIndex].hasHeavyListeners()) {
+                listDirectories(keyIndex, count);
+                lines.fetch();
+                listWords(keyIndex, count);
+            }
+            lines.fetch();
+        }
     }
 
     private void listFiltersAndIndexes(Slot[] slots, EventColumns events) {
@@ -48,7 +56,8 @@ final class Prefetcher {
             long indexHash = Listeners.indexHash(region, listenerHash, events.listenerTags[event]);
             regions[event] = region;
             hashes[event] = indexHash;
-            Listeners.listIndex(region, indexHash, lines); region.filter.list(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
+            Listeners.listIndex(region, indexHash, lines);
+            region.filter.list(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
         }
     }
 
@@ -72,7 +81,8 @@ final class Prefetcher {
     private void hashKeys(int keyIndex, long[] listenerHashes, long[] keyHashes, int count) {
         for (int at = 0; at < count; at++) {
             int event = keyed[at];
-            hashes[event] = layout.fingerprinted(layout.account(heads[event], keyIndex), listenerHashes[event], Play.of(keyHashes[event], 0, 0, 0));
+            hashes[event] = layout.fingerprinted(
+                    layout.account(heads[event], keyIndex), listenerHashes[event], Play.of(keyHashes[event], 0, 0, 0));
         }
     }
 
@@ -88,7 +98,8 @@ final class Prefetcher {
             long account = layout.account(heads[keyed[at]], keyIndex);
             int shape = Account.shape(account);
             if (shape != 0) {
-                lines.add(CompactList.entry(Account.list(account), shape, CompactList.bucketOf(hashes[keyed[at]], bits)));
+                lines.add(
+                        CompactList.entry(Account.list(account), shape, CompactList.bucketOf(hashes[keyed[at]], bits)));
             }
         }
     }

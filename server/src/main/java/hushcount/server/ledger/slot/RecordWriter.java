@@ -42,7 +42,8 @@ final class RecordWriter {
             newPlays[keyIndex] = new NewPlays(new CapAudit(calibration, keyIndex), precision);
             if (precision.hasHeavyListeners()) {
                 listWriters[keyIndex] = new CompactListWriter(precision);
-                bytes += CompactList.bytes(CompactList.shape(precision.lightPlays(), true), precision.heavyBits()) + 2 * Long.BYTES;
+                bytes += CompactList.bytes(CompactList.shape(precision.lightPlays(), true), precision.heavyBits())
+                        + 2 * Long.BYTES;
             }
         }
         mostFixedBytes = bytes;
@@ -74,7 +75,8 @@ final class RecordWriter {
             end += writePlays(record, keyIndex, old - record, end);
         }
         if (!hasRightSamples) {
-            throw new AuditException("the ledger's log has an event that does not follow from its listener's last cap state");
+            throw new AuditException(
+                    "the ledger's log has an event that does not follow from its listener's last cap state");
         }
         return end - record;
     }
@@ -86,7 +88,14 @@ final class RecordWriter {
             long effect = tail.effect(number);
             int bytes = Effects.bytesOf(RawMemory.getLong(effect, Effects.CHANGES));
             int samples = takeChange(record, 0, effect + Effects.CHANGES);
-            for (int at = Effects.LEAST_BYTES, last = 0; at < bytes; at += Effects.CHANGE_BYTES) { int keyIndex = Play.keyIndex(RawMemory.getLong(effect + at)); if (keyIndex <= last || keyIndex >= layout.keys) { throw new IllegalArgumentException("an effect is not of this slot's day"); } last = keyIndex; samples |= takeChange(record, keyIndex, effect + at); }
+            for (int at = Effects.LEAST_BYTES, last = 0; at < bytes; at += Effects.CHANGE_BYTES) {
+                int keyIndex = Play.keyIndex(RawMemory.getLong(effect + at));
+                if (keyIndex <= last || keyIndex >= layout.keys) {
+                    throw new IllegalArgumentException("an effect is not of this slot's day");
+                }
+                last = keyIndex;
+                samples |= takeChange(record, keyIndex, effect + at);
+            }
             wrongSamples |= samples ^ RawMemory.getChar(effect, Effects.SAMPLES);
         }
         return wrongSamples == 0;
@@ -99,7 +108,8 @@ final class RecordWriter {
         long after = RawMemory.getLong(change, Effects.CAP_STATE_IN_CHANGE);
         Account.setCapState(account, after);
         newPlays[keyIndex].addIfCounted(play);
-        return sampleAudit.samplesBetween(keyIndex, before, after, Play.isCounted(play), Play.minute(play), HeadLayout.hash(record));
+        return sampleAudit.samplesBetween(
+                keyIndex, before, after, Play.isCounted(play), Play.minute(play), HeadLayout.hash(record));
     }
 
     /**
@@ -124,7 +134,9 @@ final class RecordWriter {
         }
         long figures = Account.figures(account);
         if (precision.isHeavy(figures)) {
-            return shareEqualList(record, keyIndex) ? 0 : CompactList.bytes(Account.shape(account), precision.heavyBits());
+            return shareEqualList(record, keyIndex)
+                    ? 0
+                    : CompactList.bytes(Account.shape(account), precision.heavyBits());
         }
         noteSizeBits(Account.sizeBits(figures));
         return Account.sizeBits(figures) == 0 ? 0 : Cells.bytes(Account.sizeBits(figures));
@@ -138,7 +150,8 @@ final class RecordWriter {
         } else {
             long figures = news.sort(Account.figures(account));
             Account.setFigures(account, figures);
-            shape = listWriter(keyIndex).merge(old, shape, Account.reference(figures), news, target, Account.latestMinute(figures));
+            shape = listWriter(keyIndex)
+                    .merge(old, shape, Account.reference(figures), news, target, Account.latestMinute(figures));
             news.chargeSorted();
         }
         Account.setList(account, target, shape);
@@ -178,7 +191,8 @@ final class RecordWriter {
         int shape = Account.shape(account);
         for (int earlier = 0; earlier < keyIndex; earlier++) {
             long other = layout.account(record, earlier);
-            if (layout.precisions[earlier].heavyBits() == bits && Account.shape(other) == shape
+            if (layout.precisions[earlier].heavyBits() == bits
+                    && Account.shape(other) == shape
                     && RawMemory.areEqual(Account.list(other), Account.list(account), CompactList.bytes(shape, bits))) {
                 Account.setList(account, Account.list(other), shape);
                 return true;

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.slot;
 
-
 /** A cursor over an image's {@linkplain HeadLayout records}. */
 final class Records {
     private final HeadLayout layout;
@@ -36,7 +35,9 @@ final class Records {
     /** Goes to that listener, or to where it would be, and returns how many it passed. */
     int skipBefore(long hash, int tag) {
         int skipped = 0;
-        for (; hasMore() && HeadLayout.isBefore(HeadLayout.hash(address), HeadLayout.tag(address), hash, tag); skipped++) {
+        for (;
+                hasMore() && HeadLayout.isBefore(HeadLayout.hash(address), HeadLayout.tag(address), hash, tag);
+                skipped++) {
             skip();
         }
         return skipped;

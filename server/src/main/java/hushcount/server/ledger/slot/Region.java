@@ -22,10 +22,9 @@ final class Region implements AutoCloseable {
     private static final int RESERVED_GROWTH = 5;
 
     private static final int LEAST_RESERVE_BYTES = 1 << 16;
-    
+
     private static final int LARGE_BYTES = 2 * HugePages.BYTES;
-private static final int PAGE_BYTES = 4096;
-    
+    private static final int PAGE_BYTES = 4096;
 
     final HeadLayout layout;
     final IdFilter filter;
@@ -46,7 +45,8 @@ private static final int PAGE_BYTES = 4096;
 
     private HugePages pages;
     private long start;
-    private long usedBytes; private boolean growsInHugePages;
+    private long usedBytes;
+    private boolean growsInHugePages;
     /** Of the largest table, the index included. */
     private int largestBits;
     /** While no more is used, the reserve holds all that one effect may allocate. */
@@ -103,12 +103,16 @@ private static final int PAGE_BYTES = 4096;
         // At worst the index and each of the listener's tables double.
         long mostOfEffect = layout.headBytes + (layout.keys + 1) * Cells.bytes(largestBits + 1);
         makeRoom(mostOfEffect);
-        safeBytes = pages.memory().byteSize() - mostOfEffect;  }
+        safeBytes = pages.memory().byteSize() - mostOfEffect;
+    }
 
     /** Does nothing for a small region. */
-    void growInHugePages() { if (usedBytes >= LARGE_BYTES) { growsInHugePages = true; pages.preferHugePages(); } }
-
-
+    void growInHugePages() {
+        if (usedBytes >= LARGE_BYTES) {
+            growsInHugePages = true;
+            pages.preferHugePages();
+        }
+    }
 
     /** Makes sure that so much can be allocated. The region may move. */
     void makeRoom(long bytes) {

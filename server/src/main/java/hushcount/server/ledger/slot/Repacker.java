@@ -40,7 +40,8 @@ public final class Repacker implements AutoCloseable {
     private final Workspace workspace;
     private final SortedTail tail;
     private final long[] idHashes = new long[IDS_A_BATCH];
-    private final Lines idLines = new Lines(IDS_A_BATCH); private int waitingIds;
+    private final Lines idLines = new Lines(IDS_A_BATCH);
+    private int waitingIds;
 
     private Records oldRecords;
     private long salt;
@@ -78,7 +79,8 @@ public final class Repacker implements AutoCloseable {
         oldRecords = new Records(layout, image.address(), trailer.recordBytes());
         filter = new IdFilter(trailer.filter(), image.address() + trailer.filterOffset());
         oldListeners = trailer.listeners();
-        salt = trailer.salt(); recordWriter.noteSizeBits(trailer.largestSizeBits());
+        salt = trailer.salt();
+        recordWriter.noteSizeBits(trailer.largestSizeBits());
     }
 
     /** Takes effects in the log's order, and skips those of listeners outside the range. */
@@ -95,9 +97,13 @@ public final class Repacker implements AutoCloseable {
     }
 
     /** That of the last effect, or 0. */
-public int lastMinute() { return tail.lastMinute(); }
+    public int lastMinute() {
+        return tail.lastMinute();
+    }
 
-public double meanMinute() { return tail.meanMinute(); }
+    public double meanMinute() {
+        return tail.meanMinute();
+    }
 
     /** Of the image and the effects together. There may be many more. */
     public int fewestListeners() {
@@ -113,7 +119,8 @@ public double meanMinute() { return tail.meanMinute(); }
     public void beginFilter(long ids) {
         requireOpen();
         IdFilter.Size size = IdFilter.Size.of(calibration, ids);
-        filter = new IdFilter(size, workspace.filter.take(size.bytes()).fill((byte) 0).address());
+        filter = new IdFilter(
+                size, workspace.filter.take(size.bytes()).fill((byte) 0).address());
     }
 
     public void rememberId(long listenerHash, long id) {
@@ -213,7 +220,8 @@ public double meanMinute() { return tail.meanMinute(); }
     private void finishImage(int listeners, ImageSink image) throws IOException {
         addWaitingIds();
         IdFilter full = Objects.requireNonNull(filter);
-        var trailer = new ImageTrailer(layout.keys, handedOnBytes, listeners, recordWriter.largestSizeBits(), salt, full.size());
+        var trailer = new ImageTrailer(
+                layout.keys, handedOnBytes, listeners, recordWriter.largestSizeBits(), salt, full.size());
         image.write(MemorySegment.ofArray(new byte[(int) (trailer.filterOffset() - handedOnBytes)]));
         image.write(full.firstLayer());
         image.write(trailer.encode());

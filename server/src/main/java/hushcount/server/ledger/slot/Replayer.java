@@ -36,11 +36,14 @@ final class Replayer {
     void replay() {
         for (int effect = effects.offset(); effect < effects.end(); ) {
             effect = select(effect);
-            listFiltersAndIndexes(); lines.fetch();
+            listFiltersAndIndexes();
+            lines.fetch();
             addIds();
             if (!slot.hasOnlyIds()) {
-                listHeads(); lines.fetch();
-                listTables(); lines.fetch();
+                listHeads();
+                lines.fetch();
+                listTables();
+                lines.fetch();
                 for (int at = 0; at < count; at++) {
                     apply(places[at], guesses[at]);
                 }
@@ -70,7 +73,8 @@ final class Replayer {
 
     private void listFiltersAndIndexes() {
         for (int at = 0; at < count; at++) {
-            region.filter.list(idHashes[at], lines); Listeners.listIndex(region, indexHashes[at], lines);
+            region.filter.list(idHashes[at], lines);
+            Listeners.listIndex(region, indexHashes[at], lines);
         }
     }
 
@@ -92,26 +96,32 @@ final class Replayer {
         for (int at = 0; at < count; at++) {
             int effect = places[at];
             long head = region.head(guesses[at]);
-            listTable( head, 0, effects.play(effect + Effects.CHANGES));
-            for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect); change < end; change += Effects.CHANGE_BYTES) {
-                listTable( head, Play.keyIndex(effects.play(change)), effects.play(change));
+            listTable(head, 0, effects.play(effect + Effects.CHANGES));
+            for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect);
+                    change < end;
+                    change += Effects.CHANGE_BYTES) {
+                listTable(head, Play.keyIndex(effects.play(change)), effects.play(change));
             }
         }
-        
     }
 
-    private void listTable(long head, int keyIndex, long play) { long account = layout.account(head, keyIndex); PlayTable.list(account, layout.fingerprinted(account, HeadLayout.hash(head), play), lines); }
-
-
+    private void listTable(long head, int keyIndex, long play) {
+        long account = layout.account(head, keyIndex);
+        PlayTable.list(account, layout.fingerprinted(account, HeadLayout.hash(head), play), lines);
+    }
 
     private void apply(int effect, int guess) {
         region.makeRoomForEffect();
         long hash = effects.listenerHash(effect);
         int tag = effects.listenerTag(effect);
         int listener = Listeners.find(region, hash, tag, guess);
-        long head = listener == Listeners.ABSENT ? Listeners.add(region, hash, tag, effects.play(effect + Effects.CHANGES)) : region.head(listener);
+        long head = listener == Listeners.ABSENT
+                ? Listeners.add(region, hash, tag, effects.play(effect + Effects.CHANGES))
+                : region.head(listener);
         applyChange(head, 0, effect + Effects.CHANGES);
-        for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect); change < end; change += Effects.CHANGE_BYTES) {
+        for (int change = effect + Effects.LEAST_BYTES, end = effects.next(effect);
+                change < end;
+                change += Effects.CHANGE_BYTES) {
             applyChange(head, Play.keyIndex(effects.play(change)), change);
         }
     }
@@ -122,7 +132,8 @@ final class Replayer {
         Account.setCapState(account, effects.capState(change));
         if (Play.isCounted(play)) {
             layout.noteOrigin(account, play);
-            long sought = PlayTable.sought(layout.fingerprinted(account, HeadLayout.hash(head), play), layout.precisions[keyIndex]);
+            long sought = PlayTable.sought(
+                    layout.fingerprinted(account, HeadLayout.hash(head), play), layout.precisions[keyIndex]);
             PlayTable.add(region, account, PlayTable.placeFor(account, sought), sought);
         }
     }

@@ -27,11 +27,14 @@ public final class Slot implements AutoCloseable {
 
     /** A slot whose filter has room for so many ids. With more, it grows, and is slower. */
     public static Slot empty(Calibration calibration, HashRange range, long expectedIds) {
-        return new Slot(range, emptyRegion(new HeadLayout(calibration.parameters()), IdFilter.Size.of(calibration, expectedIds)));
+        return new Slot(
+                range,
+                emptyRegion(new HeadLayout(calibration.parameters()), IdFilter.Size.of(calibration, expectedIds)));
     }
 
     /** Opens an image of the same day, or the part of it that lies in the range. */
-    public static Slot read(Calibration calibration, HashRange range, long imageBytes, ImageSource from) throws IOException {
+    public static Slot read(Calibration calibration, HashRange range, long imageBytes, ImageSource from)
+            throws IOException {
         var layout = new HeadLayout(calibration.parameters());
         HugePages pages = Region.reserve(imageBytes);
         try {
@@ -103,7 +106,9 @@ public final class Slot implements AutoCloseable {
     }
 
     /** Huge pages cost less time than small ones, and waste a megabyte on average. */
-public void growInHugePages() { region().growInHugePages(); }
+    public void growInHugePages() {
+        region().growInHugePages();
+    }
 
     /** Frees all but the filter, once the day takes no more events. Replaying then only adds ids. */
     public void keepOnlyIds() {

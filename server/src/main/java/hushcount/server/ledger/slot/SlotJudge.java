@@ -9,7 +9,6 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.LittleEndian;
 import hushcount.wire.Verdict;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds events against their listeners' caps, changes the slots, and writes each change as an effect. There is one for
@@ -25,7 +24,7 @@ public final class SlotJudge {
     private final SampleAudit sampleAudit;
     private final HeadLayout layout;
     private final Prefetcher prefetcher;
-    
+
     private final PlayHistory history = new PlayHistory();
     private final int[] priceSteps;
     // By key index, for the keys whose earlier plays have been read: the play's cell and place in the listener's table.
@@ -37,7 +36,11 @@ public final class SlotJudge {
     public SlotJudge(Calibration calibration) {
         admission = new Admission(calibration);
         sampleAudit = new SampleAudit(calibration);
-        layout = new HeadLayout(calibration.parameters()); prefetcher = new Prefetcher(layout); priceSteps = new int[layout.keys]; soughtCells = new long[layout.keys]; places = new long[layout.keys];
+        layout = new HeadLayout(calibration.parameters());
+        prefetcher = new Prefetcher(layout);
+        priceSteps = new int[layout.keys];
+        soughtCells = new long[layout.keys];
+        places = new long[layout.keys];
     }
 
     /**
@@ -60,10 +63,13 @@ public final class SlotJudge {
 
     /** Gives {@link Slot#mayHaveId} for each event of a block. */
     public static void screen(Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
-        Lines lines = new Lines(2 * events.size()); long[] hashes = new long[events.size()];
+        Lines lines = new Lines(2 * events.size());
+        long[] hashes = new long[events.size()];
         for (int event = 0; event < hashes.length; event++) {
             hashes[event] = IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]);
-        slotOfEvent[event].region().filter.list(hashes[event], lines); } lines.fetch();
+            slotOfEvent[event].region().filter.list(hashes[event], lines);
+        }
+        lines.fetch();
         for (int event = 0; event < hashes.length; event++) {
             mayHaveId[event] = slotOfEvent[event].region().filter.mayHave(hashes[event]);
         }
@@ -73,8 +79,8 @@ public final class SlotJudge {
      * Fetches the memory that a block's events will need, all at once. {@link #judge} is right without it, but slower.
      *
      * @param keyHashes from a {@link FieldHasher}: by key index, and then by event. Nothing is fetched for a hash of 0.
-*/
-public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes) {
+     */
+    public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes) {
         prefetcher.fetch(slotOfEvent, events, keyHashes);
     }
 
@@ -102,7 +108,9 @@ public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes)
         long hash = events.listenerHashes[event];
         long id = events.fingerprints[event];
         Region region = slot.region();
-        if (slot.hasOnlyIds() || !region.layout.isShapedAs(layout) || !slot.range().contains(hash)) {
+        if (slot.hasOnlyIds()
+                || !region.layout.isShapedAs(layout)
+                || !slot.range().contains(hash)) {
             throw new IllegalArgumentException("the slot does not hold this event's listener and day");
         }
         long head = turnTo(region, events, event);
@@ -160,7 +168,8 @@ public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes)
     /** Loads the listener's cap states, and returns its head. A new listener's is the region's head of zeros. */
     private long turnTo(Region region, EventColumns events, int event) {
         region.makeRoomForEffect();
-        long head = region.head(Listeners.find(region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guess(event, region)));
+        long head = region.head(Listeners.find(
+                region, events.listenerHashes[event], events.listenerTags[event], prefetcher.guess(event, region)));
         // The main key stands apart, since most days have no other, and setting up a loop costs as much as its body.
         admission.capStates[0] = Account.capState(layout.account(head, 0));
         for (int rollup = 1; rollup < layout.keys; rollup++) {
@@ -208,7 +217,14 @@ public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes)
         int sizeBits = Account.sizeBits(figures);
         history.clear();
         soughtCells[keyIndex] = sought;
-        places[keyIndex] = sizeBits == 0 ? 0 : PlayTable.collect(Account.table(account), sizeBits, sought, isHeavy ? precision.heavyBits() : Play.FINGERPRINT_BITS, history);
+        places[keyIndex] = sizeBits == 0
+                ? 0
+                : PlayTable.collect(
+                        Account.table(account),
+                        sizeBits,
+                        sought,
+                        isHeavy ? precision.heavyBits() : Play.FINGERPRINT_BITS,
+                        history);
         if (isHeavy) {
             int shape = Account.shape(account);
             if (shape != 0) {
@@ -224,7 +240,15 @@ public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes)
      *
      * @param mayBeSampled false if the event is known to have no samples
      */
-    private void record(Region region, long found, EventColumns events, int event, long[][] keyHashes, int minuteOfDay, boolean mayBeSampled, ByteWriter effects) {
+    private void record(
+            Region region,
+            long found,
+            EventColumns events,
+            int event,
+            long[][] keyHashes,
+            int minuteOfDay,
+            boolean mayBeSampled,
+            ByteWriter effects) {
         long hash = events.listenerHashes[event];
         int tag = events.listenerTags[event];
         long id = events.fingerprints[event];
@@ -234,7 +258,8 @@ public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes)
         int samples = mayBeSampled ? samplesOf(head, 0, mainPlay) : 0;
         change(region, head, 0, mainPlay);
         for (int rollup = 1; rollup < layout.keys; rollup++) {
-            if ((countedKeys >>> rollup & 1) != 0 || admission.capStates[rollup] != Account.capState(layout.account(head, rollup))) {
+            if ((countedKeys >>> rollup & 1) != 0
+                    || admission.capStates[rollup] != Account.capState(layout.account(head, rollup))) {
                 long play = outcomeOf(keyHashes, rollup, event, minuteOfDay);
                 samples |= samplesOf(head, rollup, play);
                 change(region, head, rollup, play);
@@ -256,7 +281,13 @@ public void prepare(Slot[] slotOfEvent, EventColumns events, long[][] keyHashes)
     }
 
     private int samplesOf(long head, int keyIndex, long play) {
-        return sampleAudit.samplesBetween(keyIndex, Account.capState(layout.account(head, keyIndex)), admission.capStates[keyIndex], Play.isCounted(play), Play.minute(play), HeadLayout.hash(head));
+        return sampleAudit.samplesBetween(
+                keyIndex,
+                Account.capState(layout.account(head, keyIndex)),
+                admission.capStates[keyIndex],
+                Play.isCounted(play),
+                Play.minute(play),
+                HeadLayout.hash(head));
     }
 
     private void change(Region region, long head, int keyIndex, long play) {

@@ -28,7 +28,7 @@ final class SortedTail {
     private static final int MOST_MOVES_AN_EFFECT = 32;
 
     private final HashRange range;
-    
+
     private final int unusedBits;
     private final int partitionBits;
     private final long memory;
@@ -40,7 +40,9 @@ final class SortedTail {
     private final int[] nextChunks;
     private final int[] filled;
     private int chunks;
-    private long effects; private long sumOfMinutes; private int lastMinute;
+    private long effects;
+    private long sumOfMinutes;
+    private int lastMinute;
 
     // The effects of the partition in hand, by address.
     private int partition = -1;
@@ -53,11 +55,12 @@ final class SortedTail {
     private int end;
 
     /** @param mostBytes of all effects that will be added */
-    SortedTail(HashRange range,  long mostBytes, Workspace.Area area) {
+    SortedTail(HashRange range, long mostBytes, Workspace.Area area) {
         this.range = range;
-        
+
         unusedBits = Long.numberOfLeadingZeros((range.last() - range.first()) | 1);
-        partitionBits = Math.clamp(bitsOf(mostBytes / USUAL_PARTITION_BYTES), FEWEST_PARTITION_BITS, MOST_PARTITION_BITS);
+        partitionBits =
+                Math.clamp(bitsOf(mostBytes / USUAL_PARTITION_BYTES), FEWEST_PARTITION_BITS, MOST_PARTITION_BITS);
         chunks = 1 << partitionBits;
         lastChunks = IntStream.range(0, chunks).toArray();
         lastFilled = new int[chunks];
@@ -77,7 +80,9 @@ final class SortedTail {
             if (range.contains(hash)) {
                 int bytes = more.next(effect) - effect;
                 copy(more.bytes(), effect, reserve((int) (placeOf(hash) >>> -partitionBits), bytes), bytes);
-                lastMinute = Effects.minuteOf(more.mark(effect)); sumOfMinutes += lastMinute; added++;
+                lastMinute = Effects.minuteOf(more.mark(effect));
+                sumOfMinutes += lastMinute;
+                added++;
             }
         }
         effects += added;
@@ -87,9 +92,13 @@ final class SortedTail {
         return effects;
     }
 
-    int lastMinute() { return lastMinute; }
+    int lastMinute() {
+        return lastMinute;
+    }
 
-double meanMinute() { return sumOfMinutes / Math.max(1.0, effects); }
+    double meanMinute() {
+        return sumOfMinutes / (double) Math.max(1, effects);
+    }
 
     /** There may be many more. */
     int fewestListeners() {
@@ -142,7 +151,8 @@ double meanMinute() { return sumOfMinutes / Math.max(1.0, effects); }
         if (lastFilled[into] + bytes > CHUNK_BYTES) {
             filled[lastChunks[into]] = lastFilled[into];
             nextChunks[lastChunks[into]] = Objects.checkIndex(chunks, nextChunks.length);
-            Lines.fetchAll(startOf(chunks), CHUNK_BYTES); lastChunks[into] = chunks++;
+            Lines.fetchAll(startOf(chunks), CHUNK_BYTES);
+            lastChunks[into] = chunks++;
             lastFilled[into] = 0;
         }
         long address = startOf(lastChunks[into]) + lastFilled[into];
@@ -175,7 +185,8 @@ double meanMinute() { return sumOfMinutes / Math.max(1.0, effects); }
     }
 
     private void listPartition(int number) {
-        fetchPartition(number); filled[lastChunks[number]] = lastFilled[number];
+        fetchPartition(number);
+        filled[lastChunks[number]] = lastFilled[number];
         size = 0;
         int chunk = number;
         do {
@@ -188,10 +199,16 @@ double meanMinute() { return sumOfMinutes / Math.max(1.0, effects); }
         } while (chunk != 0);
     }
 
-    private void fetchPartition(int number) { int chunk = number; do { Lines.fetchAll(startOf(chunk), CHUNK_BYTES); chunk = nextChunks[chunk]; } while (chunk != 0); }
+    private void fetchPartition(int number) {
+        int chunk = number;
+        do {
+            Lines.fetchAll(startOf(chunk), CHUNK_BYTES);
+            chunk = nextChunks[chunk];
+        } while (chunk != 0);
+    }
 
     private void listChunk(long start, int bytes) {
-        
+
         int listed = size;
         for (int at = 0; at < bytes; at += Effects.bytesOf(RawMemory.getLong(start + at, Effects.CHANGES))) {
             unsorted[listed++] = start + at;
@@ -246,7 +263,10 @@ double meanMinute() { return sumOfMinutes / Math.max(1.0, effects); }
 
     private void sortByComparing() {
         Long[] boxed = Arrays.stream(sorted, 0, size).boxed().toArray(Long[]::new);
-        Arrays.sort(boxed, Comparator.<Long, Long>comparing(SortedTail::hash, Long::compareUnsigned).thenComparingInt(SortedTail::tag));
+        Arrays.sort(
+                boxed,
+                Comparator.<Long, Long>comparing(SortedTail::hash, Long::compareUnsigned)
+                        .thenComparingInt(SortedTail::tag));
         for (int at = 0; at < size; at++) {
             sorted[at] = boxed[at];
         }

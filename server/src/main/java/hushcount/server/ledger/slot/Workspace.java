@@ -28,7 +28,9 @@ final class Workspace implements AutoCloseable {
         /** Its content may be lost. */
         MemorySegment take(long bytes) {
             HugePages present = pages;
-            if (present == null || present.memory().byteSize() < bytes || present.memory().byteSize() > 2 * bytes + SLACK_BYTES) {
+            if (present == null
+                    || present.memory().byteSize() < bytes
+                    || present.memory().byteSize() > 2 * bytes + SLACK_BYTES) {
                 keepAtMost(0);
                 present = new HugePages(RawMemory.roundUp(bytes + bytes / 2 + 1, HugePages.BYTES));
                 pages = present;

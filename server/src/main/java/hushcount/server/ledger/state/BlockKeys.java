@@ -44,10 +44,14 @@ public final class BlockKeys {
     }
 
     /** Makes every event's keys. */
-    public void make(CompiledDayRules book) { make(book, book.keyCount()); }
+    public void make(CompiledDayRules book) {
+        make(book, book.keyCount());
+    }
 
     /** The same for a judge whose rows are hashed later. Only the main keys get their hashes. */
-    public void makeForSlots(CompiledDayRules book) { make(book, 1); }
+    public void makeForSlots(CompiledDayRules book) {
+        make(book, 1);
+    }
 
     private void make(CompiledDayRules book, int hashedKeys) {
         int size = events.size();
@@ -57,7 +61,10 @@ public final class BlockKeys {
             } else {
                 encode(book, key, 0, size);
             }
-            if (key < hashedKeys) { hasher.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]); }
+            if (key < hashedKeys) {
+                hasher.hash64(
+                        countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]);
+            }
         }
     }
 

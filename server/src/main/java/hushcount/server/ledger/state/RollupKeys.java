@@ -1,6 +1,5 @@
 package hushcount.server.ledger.state;
 
-import hushcount.wire.ShortBytes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
@@ -11,6 +10,7 @@ import hushcount.server.catalogue.Credits;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.catalogue.ItemCredits;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.ShortBytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,8 +34,14 @@ public final class RollupKeys {
             return false;
         }
 
-    /** Both start with their lengths, so no byte past the field is read. Values are too short for the JDK's routine to pay. */
-    private static boolean isAt(byte[] value, byte[] bytes, int from) { int at = 1; while (at < value.length && value[at] == bytes[from + at - 1]) { at++; } return at == value.length; }
+        /** Both start with their lengths, so no byte past the field is read. Values are too short for the JDK's routine to pay. */
+        private static boolean isAt(byte[] value, byte[] bytes, int from) {
+            int at = 1;
+            while (at < value.length && value[at] == bytes[from + at - 1]) {
+                at++;
+            }
+            return at == value.length;
+        }
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -54,13 +60,13 @@ public final class RollupKeys {
     /** A bit for each key index that has a key in the turn that was made last. */
     private final int[] keyed;
 
-
     private @Nullable Credits credits;
     private List<String> batchFields = List.of();
     private Rollup[] rollups = {};
     private int itemPlace;
     // A bit for each key index.
-    private int plainKeys = -1; private int watchLists;
+    private int plainKeys = -1;
+    private int watchLists;
 
     public RollupKeys(DayRules rules, BlockKeys keys, FrozenCatalogues catalogues, int mostEvents) {
         this.rules = rules;
@@ -69,7 +75,8 @@ public final class RollupKeys {
         areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
         itemStarts = new int[mostEvents];
         itemEnds = new int[mostEvents];
-        places = new int[mostEvents]; keyed = new int[mostEvents];
+        places = new int[mostEvents];
+        keyed = new int[mostEvents];
         creditsOfEvent = new byte[mostEvents][0];
     }
 
@@ -84,7 +91,11 @@ public final class RollupKeys {
             rollups = IntStream.range(0, specs().size())
                     .filter(keyIndex -> !specs().get(keyIndex).rule().equals(RollupRule.PLAIN))
                     .mapToObj(this::compile)
-                    .toArray(Rollup[]::new); for (Rollup rollup : rollups) { plainKeys &= ~(1 << rollup.keyIndex); watchLists |= rollup.isWatchList ? 1 << rollup.keyIndex : 0; }
+                    .toArray(Rollup[]::new);
+            for (Rollup rollup : rollups) {
+                plainKeys &= ~(1 << rollup.keyIndex);
+                watchLists |= rollup.isWatchList ? 1 << rollup.keyIndex : 0;
+            }
         }
     }
 
@@ -111,9 +122,17 @@ public final class RollupKeys {
 
     /** Looks some of the block's events up in the catalogue, and makes their keys of turn 0. */
     public void make(int from, int to) {
-        if (areAllPlain) { return; }
-        if (credits != null) { lookUp(credits, from, to); } else { Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN); }
-        for (int event = from; event < to; event++) { makeTurn(event, 0); }
+        if (areAllPlain) {
+            return;
+        }
+        if (credits != null) {
+            lookUp(credits, from, to);
+        } else {
+            Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
+        }
+        for (int event = from; event < to; event++) {
+            makeTurn(event, 0);
+        }
     }
 
     private void lookUp(Credits known, int from, int to) {
@@ -126,7 +145,8 @@ public final class RollupKeys {
         known.guess(places, from, to, creditsOfEvent);
         try {
             for (int event = from; event < to; event++) {
-                creditsOfEvent[event] = known.of(bytes, itemStarts[event], itemEnds[event], places[event], creditsOfEvent[event]);
+                creditsOfEvent[event] =
+                        known.of(bytes, itemStarts[event], itemEnds[event], places[event], creditsOfEvent[event]);
             }
         } catch (CheckedFile.UnreadableException beingReplaced) {
             Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
@@ -153,7 +173,9 @@ public final class RollupKeys {
         for (Rollup rollup : rollups) {
             if (turn < keysIn(rollup, event) && passesFilter(rollup, event, turn)) {
                 withKeys |= 1 << rollup.keyIndex;
-                if (rollup.columns > 0) { writeKey(rollup, event, turn); }
+                if (rollup.columns > 0) {
+                    writeKey(rollup, event, turn);
+                }
             }
         }
         keyed[event] = withKeys;
@@ -178,9 +200,13 @@ public final class RollupKeys {
      * @param minute the one that it would count in
      */
     public int offered(int event, int turn, int ownMinute, int minute) {
-        if (areAllPlain) { return plainKeys; }
+        if (areAllPlain) {
+            return plainKeys;
+        }
         int offered = keyed[event];
-        return (offered & watchLists) == 0 || isWatched(event, turn, ownMinute, minute) ? offered : offered & ~watchLists;
+        return (offered & watchLists) == 0 || isWatched(event, turn, ownMinute, minute)
+                ? offered
+                : offered & ~watchLists;
     }
 
     private boolean isWatched(int event, int turn, int ownMinute, int minute) {

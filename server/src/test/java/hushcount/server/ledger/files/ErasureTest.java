@@ -53,7 +53,7 @@ class ErasureTest {
             for (int at : effects.stream().toArray()) {
                 // The ends of ranges are in the manifest, and some listeners of the history lie on them.
                 if (Long.bitCount(effects.listenerHash(at)) % 63 > 1 && effects.id(at) != 0) {
-                    
+
                     assertThat(content.contains(new String(effects.bytes(), at, 8, ISO_8859_1))
                                     || content.contains(new String(effects.bytes(), at + 8, 8, ISO_8859_1)))
                             .isFalse();

@@ -7,7 +7,6 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.server.ledger.slot.SlotJudge;
@@ -114,7 +113,8 @@ public final class History {
         held.stream().forEach(effect -> marks.put(idOf(held, effect), held.mark(effect)));
         // All at once, which reads whole files, and a few alone, which go by the filters and the indexes.
         for (int first = 0; first < 5; first++) {
-            int[] asked = all.stream().skip((long) first * all.mostCount() / 5)
+            int[] asked = all.stream()
+                    .skip((long) first * all.mostCount() / 5)
                     .limit(first == 0 ? all.mostCount() : 1)
                     .toArray();
             var queries = new IdQueries();
@@ -135,8 +135,7 @@ public final class History {
                 Slot expected = Slot.empty(CALIBRATION, range, 0)) {
             expected.replay(held);
             assertThat(opened.listeners()).isEqualTo(expected.listeners());
-            assertThat(held.stream()
-                            .allMatch(effect -> opened.mayHaveId(held.listenerHash(effect), held.id(effect))))
+            assertThat(held.stream().allMatch(effect -> opened.mayHaveId(held.listenerHash(effect), held.id(effect))))
                     .as("the filter has every id")
                     .isTrue();
             assertThat(laterEffectsOf(opened)).isEqualTo(laterEffectsOf(expected));
@@ -158,7 +157,8 @@ public final class History {
     private Effects within(HashRange range, int from, int to) {
         var chosen = new ByteWriter();
         Effects all = between(0, size());
-        between(from, to).stream().filter(effect -> range.contains(all.listenerHash(effect)))
+        between(from, to).stream()
+                .filter(effect -> range.contains(all.listenerHash(effect)))
                 .forEach(effect -> chosen.writeRaw(effects.array(), effect, EFFECT_BYTES));
         return Effects.in(chosen);
     }

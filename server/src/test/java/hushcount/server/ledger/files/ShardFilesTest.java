@@ -173,9 +173,10 @@ class ShardFilesTest {
             assertThat(files.work()).isTrue();
 
             assertThatThrownBy(files::work).isInstanceOf(AuditException.class);
-            
+
             assertThatThrownBy(files::work).isInstanceOf(AuditException.class);
-            assertThat(filesOf("scratch", ".image")).isEmpty(); assertThat(filesOf("scratch", ".ids")).isEmpty();
+            assertThat(filesOf("scratch", ".image")).isEmpty();
+            assertThat(filesOf("scratch", ".ids")).isEmpty();
         }
     }
 

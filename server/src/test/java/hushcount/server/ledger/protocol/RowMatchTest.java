@@ -15,7 +15,6 @@ import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.SettingsToml;

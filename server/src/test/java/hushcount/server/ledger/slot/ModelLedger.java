@@ -19,7 +19,8 @@ final class ModelLedger {
     private static final class Account {
         long capState;
         int latestMinute;
-        int counted; long firstKeyHash;
+        int counted;
+        long firstKeyHash;
         /** By the part of the fingerprint that a heavy listener is judged by. */
         final Map<Long, List<Counted>> plays = new HashMap<>();
     }
@@ -27,7 +28,6 @@ final class ModelLedger {
     private final Admission admission;
     private final Precision[] precisions;
     private final Map<Listener, Map<Integer, Account>> accounts = new HashMap<>();
-    
 
     ModelLedger(Calibration calibration) {
         admission = new Admission(calibration);
@@ -47,19 +47,24 @@ final class ModelLedger {
         int countedKeys =
                 fits ? admission.count(event.minute(), event.id(), event.listenerHash(), Outcome.noting(reserved)) : 0;
         if (sampled) {
-            admission.sampleRefusal(event.minute(), event.id(), Outcome.noting(reserved)); }
-    boolean hasEffect = fits || sampled || admission.fitting(admission.standingAlone, event.minute(), event.id()) != 0;
-    if (hasEffect) { countedKeys |= admission.countOn(admission.standingAlone, event.minute(), event.id()); }
-    for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
+            admission.sampleRefusal(event.minute(), event.id(), Outcome.noting(reserved));
+        }
+        boolean hasEffect =
+                fits || sampled || admission.fitting(admission.standingAlone, event.minute(), event.id()) != 0;
+        if (hasEffect) {
+            countedKeys |= admission.countOn(admission.standingAlone, event.minute(), event.id());
+        }
+        for (int keyIndex = 0; keyIndex < precisions.length; keyIndex++) {
             Account account = account(event, keyIndex);
             account.capState = admission.capStates[keyIndex];
             if ((countedKeys >>> keyIndex & 1) != 0) {
-                account.firstKeyHash = originOf(event, keyIndex); namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
+                account.firstKeyHash = originOf(event, keyIndex);
+                namesakes(event, keyIndex).add(new Counted(fingerprint(event, keyIndex), event.minute()));
                 account.counted++;
                 account.latestMinute = Math.max(account.latestMinute, event.minute());
             }
         }
-        
+
         Verdict verdict = fits ? Verdict.COUNTED : Verdict.valueOf("CAPPED_" + fit.name());
         return new Outcome(verdict, countedKeys, reserved, hasEffect);
     }
@@ -93,14 +98,15 @@ final class ModelLedger {
     }
 
     private long fingerprint(TestEvent event, int keyIndex) {
-        long origin = precisions.length == 1
-                ? 0
-                : originOf(event, keyIndex);
+        long origin = precisions.length == 1 ? 0 : originOf(event, keyIndex);
         return Streams.fingerprint(
                 event.listenerHash(), event.keyHashes().get(keyIndex), origin, Play.FINGERPRINT_BITS);
     }
 
-    private long originOf(TestEvent event, int keyIndex) { Account account = account(event, keyIndex); return account.counted == 0 ? event.keyHashes().get(keyIndex) : account.firstKeyHash; }
+    private long originOf(TestEvent event, int keyIndex) {
+        Account account = account(event, keyIndex);
+        return account.counted == 0 ? event.keyHashes().get(keyIndex) : account.firstKeyHash;
+    }
 
     private static Listener listenerOf(TestEvent event) {
         return new Listener(event.listenerHash(), event.listenerTag());

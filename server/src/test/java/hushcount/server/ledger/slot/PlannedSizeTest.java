@@ -1,6 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -8,7 +7,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.server.ledger.ListenerSize;
-import hushcount.wire.HashRange;
+import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +36,8 @@ class PlannedSizeTest {
             }
 
             long planned = LISTENERS * ListenerSize.inMemory(day, events);
-            shard.repack(0, 1, (long) LISTENERS * events); assertThat((long) shard.image().length).isBetween(planned / 2, planned);
+            shard.repack(0, 1, (long) LISTENERS * events);
+            assertThat((long) shard.image().length).isBetween(planned / 2, planned);
         }
     }
 }

@@ -1,7 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Publishing;
-import hushcount.privacy.RollupRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Calibration;
@@ -10,8 +8,10 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RollupCaps;
+import hushcount.privacy.RollupRule;
 import hushcount.privacy.SelfSetting;
 import hushcount.wire.Verdict;
 import java.io.IOException;
@@ -52,8 +52,15 @@ class SlotModelTest {
                         "exact charges and prices",
                         day(new Caps(16_000, 100, 0, Repeats.EXACT, paced), new KeySpec(List.of("track"), 0.2))),
                 Named.of("the largest caps", day(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0))),
-                Named.of("daily rollups", day(new Caps(16_000, 100, 0), daily("artist", 200_000, 64), daily("label", Caps.MAX_POINTS, 300), daily("album", 900, 9))),
-Named.of("rollups with their own caps",
+                Named.of(
+                        "daily rollups",
+                        day(
+                                new Caps(16_000, 100, 0),
+                                daily("artist", 200_000, 64),
+                                daily("label", Caps.MAX_POINTS, 300),
+                                daily("album", 900, 9))),
+                Named.of(
+                        "rollups with their own caps",
                         day(
                                 new Caps(6_000, 16, 0, Repeats.SPACED, paced),
                                 new KeySpec(List.of("track"), 0.2),
@@ -66,7 +73,13 @@ Named.of("rollups with their own caps",
                 .withEstimation(Parameters.DEFAULT.estimation()));
     }
 
-    static KeySpec daily(String field, int points, int perKey) { return new KeySpec(List.of(field), 0.2, new RollupCaps(points, perKey, Repeats.SQUARED), new RollupRule(List.of(), Map.of(), Publishing.DAILY)); }
+    static KeySpec daily(String field, int points, int perKey) {
+        return new KeySpec(
+                List.of(field),
+                0.2,
+                new RollupCaps(points, perKey, Repeats.SQUARED),
+                new RollupRule(List.of(), Map.of(), Publishing.DAILY));
+    }
 
     @ParameterizedTest
     @MethodSource("days")

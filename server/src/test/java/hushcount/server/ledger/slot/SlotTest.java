@@ -91,7 +91,8 @@ class SlotTest {
                 }
             }
             assertThat(repacked.log.toByteArray()).isEqualTo(untouched.log.toByteArray());
-            Region region = repacked.slots.getFirst().region(); int shape = Account.shape(region.layout.account(region.start() + Region.IMAGE_OFFSET, 0));
+            Region region = repacked.slots.getFirst().region();
+            int shape = Account.shape(region.layout.account(region.start() + Region.IMAGE_OFFSET, 0));
             assertThat(shape).isEqualTo(CompactList.shape(CompactList.words(shape), true));
         }
     }
@@ -99,7 +100,8 @@ class SlotTest {
     @Test
     void aHeavyListenersKeyTakesUnderThreeBytes() throws IOException {
         try (TestShard shard = new TestShard(LARGE)) {
-            shard.repack(0, 1); long empty = shard.image().length;
+            shard.repack(0, 1);
+            long empty = shard.image().length;
             for (int key = 0; key < 2_000; key++) {
                 play(shard, LISTENER, key, key * 1439 / 2_000);
                 if (key % 250 == 249) {
@@ -113,12 +115,14 @@ class SlotTest {
 
     @Test
     void aDailyRollupKeepsACountForEachKeyAndNotEachPlay() throws IOException {
-        try (TestShard with = new TestShard(day(LARGE.parameters().caps(), SlotModelTest.daily("label", Caps.MAX_POINTS, 300)));
+        try (TestShard with = new TestShard(
+                        day(LARGE.parameters().caps(), SlotModelTest.daily("label", Caps.MAX_POINTS, 300)));
                 TestShard without = new TestShard(LARGE)) {
             for (TestShard shard : List.of(with, without)) {
                 for (long track = 0; track < 3_000; track++) {
                     int minute = (int) track / 3;
-                    shard.judge(new TestEvent(LISTENER, 0, track, List.of(track, track % 10), minute, minute, false, false));
+                    shard.judge(new TestEvent(
+                            LISTENER, 0, track, List.of(track, track % 10), minute, minute, false, false));
                 }
                 shard.repack(0, 1);
             }
@@ -129,7 +133,8 @@ class SlotTest {
     /** Their effects then fall into one bucket of one partition, and are sorted by comparing. */
     @Test
     void listenersWhoseHashesAreCrowdedKeepTheirOwnPlaysInOrder() throws IOException {
-        try (TestShard repacked = new TestShard(SMALL); TestShard untouched = new TestShard(SMALL)) {
+        try (TestShard repacked = new TestShard(SMALL);
+                TestShard untouched = new TestShard(SMALL)) {
             for (int at = 1; at <= 9_000; at++) {
                 TestEvent event = TestEvent.of(random.nextInt(300), random.nextLong(), random.nextInt(20), at / 10);
                 assertThat(repacked.judge(event)).isEqualTo(untouched.judge(event));
@@ -145,7 +150,8 @@ class SlotTest {
     void aRollupWithoutTheRegionTakesNoListOfItsOwnUntilTheListenerTravels() throws IOException {
         Calibration day = day(new Caps(8_000, 4, 0, Repeats.SPACED), new KeySpec(List.of("track"), 0.2));
         try (TestShard shard = new TestShard(day)) {
-            shard.repack(0, 1); long empty = shard.image().length;
+            shard.repack(0, 1);
+            long empty = shard.image().length;
             for (int track = 0; track < 2_000; track++) {
                 playIn(shard, day, "a track's id, " + track, "NO");
             }
@@ -204,7 +210,7 @@ class SlotTest {
             follower.replay(leader.effectsFrom(0));
             follower.reopen(0);
 
-for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
+            for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
                 assertThat(LongStream.of(ids).allMatch(id -> slot.mayHaveId(id >> 52, id)))
                         .isTrue();
                 assertThat(falseHitsIn100000(slot)).isLessThan(500);
@@ -223,8 +229,8 @@ for (Slot slot : List.of(leader.slots.getFirst(), follower.slots.getFirst())) {
 
             follower.slots.getFirst().keepOnlyIds();
             follower.replay(leader.effectsFrom(logged));
-            
-Slot slot = follower.slots.getFirst();
+
+            Slot slot = follower.slots.getFirst();
             assertThat(LongStream.rangeClosed(0, 2_000)).allMatch(id -> slot.mayHaveId(id, id));
             assertThat(slot.listeners()).isZero();
             assertThat(slot.bytes()).isLessThan(leader.slots.getFirst().bytes() / 4);
@@ -233,10 +239,12 @@ Slot slot = follower.slots.getFirst();
     }
 
     @Test
-    void anImageOfAnotherLengthVersionOrDayIsRefused() throws IOException { Calibration withRollup = day(new Caps(120, 2, 0), new KeySpec(List.of("track"), 0.2));
+    void anImageOfAnotherLengthVersionOrDayIsRefused() throws IOException {
+        Calibration withRollup = day(new Caps(120, 2, 0), new KeySpec(List.of("track"), 0.2));
         try (TestShard shard = new TestShard(SMALL)) {
             play(shard, LISTENER, 1, 0);
-            shard.repack(0, 1); byte[] image = shard.image();
+            shard.repack(0, 1);
+            byte[] image = shard.image();
 
             assertThatIOException().isThrownBy(() -> read(SMALL, image, image.length - 1));
             assertThatIOException().isThrownBy(() -> read(SMALL, image, 10));
@@ -253,7 +261,11 @@ Slot slot = follower.slots.getFirst();
         HashRange lower = HashRange.ALL.split(2).getFirst();
         Slot slot = Slot.empty(SMALL, lower, 0);
 
-        try (var repacker = new Repacker(SMALL, lower, 0)) { assertThatIllegalArgumentException().isThrownBy(() -> repacker.write(HashRange.ALL, _ -> {}, new TestShard.NoIdFile())); assertThatIllegalArgumentException().isThrownBy(() -> repacker.add(new Effects(new byte[52], 0, 52))); }
+        try (var repacker = new Repacker(SMALL, lower, 0)) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> repacker.write(HashRange.ALL, _ -> {}, new TestShard.NoIdFile()));
+            assertThatIllegalArgumentException().isThrownBy(() -> repacker.add(new Effects(new byte[52], 0, 52)));
+        }
         assertThatIllegalArgumentException().isThrownBy(() -> slot.replay(new Effects(new byte[52], 0, 52)));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Slot.empty(Calibration.of(Parameters.DEFAULT, RuleVersions.FIRST), lower, 0));
@@ -271,10 +283,14 @@ Slot slot = follower.slots.getFirst();
         return random.longs(100_000).filter(id -> slot.mayHaveId(LISTENER, id)).count();
     }
 
-    private static byte[] memoryOf(TestShard shard) { return shard.slots.getFirst().region().used().toArray(ValueLayout.JAVA_BYTE); }
+    private static byte[] memoryOf(TestShard shard) {
+        return shard.slots.getFirst().region().used().toArray(ValueLayout.JAVA_BYTE);
+    }
 
     private static void read(Calibration calibration, byte[] image, int length) throws IOException {
-        Slot.read(calibration, HashRange.ALL,
+        Slot.read(
+                        calibration,
+                        HashRange.ALL,
                         length,
                         to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)))
                 .close();

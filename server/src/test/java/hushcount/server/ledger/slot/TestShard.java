@@ -1,9 +1,5 @@
 package hushcount.server.ledger.slot;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.MemorySegment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.wire.ByteWriter;
@@ -12,8 +8,12 @@ import hushcount.wire.EventColumns;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Slots that cover all hashes, with a judge and the log of its effects. */
@@ -42,7 +42,9 @@ final class TestShard implements AutoCloseable {
         static final Stored NOTHING = new Stored(new byte[0], 0);
 
         @Override
-        public void fill(MemorySegment memory) { memory.copyFrom(MemorySegment.ofArray(image)); }
+        public void fill(MemorySegment memory) {
+            memory.copyFrom(MemorySegment.ofArray(image));
+        }
     }
 
     static final class NoIdFile implements Repacker.IdSink {
@@ -90,7 +92,8 @@ final class TestShard implements AutoCloseable {
                     hasRoom,
                     Outcome.noting(reserved),
                     log);
-            applied.writeRaw(log.array(), logged, log.size() - logged); outcomes.add(new Outcome(verdict, judge.countedKeys(), reserved, log.size() > logged));
+            applied.writeRaw(log.array(), logged, log.size() - logged);
+            outcomes.add(new Outcome(verdict, judge.countedKeys(), reserved, log.size() > logged));
         }
         return outcomes;
     }
@@ -123,14 +126,19 @@ final class TestShard implements AutoCloseable {
     }
 
     /** The effects from a place in the log on. */
-    Effects effectsFrom(int offset) { return new Effects(log.array(), offset, log.size() - offset); }
+    Effects effectsFrom(int offset) {
+        return new Effects(log.array(), offset, log.size() - offset);
+    }
 
     void replay(Effects effects) {
-        applied.writeRaw(effects.bytes(), effects.offset(), effects.length()); slots.forEach(slot -> slot.replay(effects));
+        applied.writeRaw(effects.bytes(), effects.offset(), effects.length());
+        slots.forEach(slot -> slot.replay(effects));
     }
 
     /** Replaces a slot by so many repacked parts. */
-    void repack(int index, int parts) throws IOException { repack(index, parts, ID_CAPACITY); }
+    void repack(int index, int parts) throws IOException {
+        repack(index, parts, ID_CAPACITY);
+    }
 
     /** An image keeps its filter if it can. A new one has room for so many ids, or for all so far if those are more. */
     void repack(int index, int parts, long idCapacity) throws IOException {
@@ -138,12 +146,16 @@ final class TestShard implements AutoCloseable {
         Stored old = stored.getOrDefault(range, Stored.NOTHING);
         var earlier = new Effects(applied.array(), 0, old.appliedBytes);
         try (var repacker = new Repacker(calibration, range, tailOf(old).length())) {
-            if (old.image.length > 0) { repacker.readImage(old.image.length, old); }
+            if (old.image.length > 0) {
+                repacker.readImage(old.image.length, old);
+            }
             repacker.add(tailOf(old));
             for (HashRange part : range.split(parts)) {
                 if (parts > 1 || idCapacity != ID_CAPACITY || !repacker.hasRoomForIds(0)) {
-                    repacker.beginFilter(Math.max(idCapacity, Effects.in(applied).mostCount()));
-                    earlier.stream().forEach(effect -> repacker.rememberId(earlier.listenerHash(effect), earlier.id(effect)));
+                    repacker.beginFilter(
+                            Math.max(idCapacity, Effects.in(applied).mostCount()));
+                    earlier.stream()
+                            .forEach(effect -> repacker.rememberId(earlier.listenerHash(effect), earlier.id(effect)));
                 }
                 var image = new ByteWriter();
                 repacker.write(part, piece -> image.writeRaw(piece.toArray(ValueLayout.JAVA_BYTE)), new NoIdFile());
@@ -155,19 +167,27 @@ final class TestShard implements AutoCloseable {
     }
 
     /** That of the first slot's last repacking. */
-    byte[] image() { return stored.getOrDefault(slots.getFirst().range(), Stored.NOTHING).image; }
+    byte[] image() {
+        return stored.getOrDefault(slots.getFirst().range(), Stored.NOTHING).image;
+    }
 
     /** Replaces a slot by one that is read from its image, and replays the later effects. */
-    void reopen(int index) throws IOException { slots.set(index, open(slots.get(index).range())).close(); }
+    void reopen(int index) throws IOException {
+        slots.set(index, open(slots.get(index).range())).close();
+    }
 
     private Slot open(HashRange range) throws IOException {
         Stored last = stored.getOrDefault(range, Stored.NOTHING);
-        Slot slot = last.image.length == 0 ? Slot.empty(calibration, range, ID_CAPACITY) : Slot.read(calibration, range, last.image.length, last);
+        Slot slot = last.image.length == 0
+                ? Slot.empty(calibration, range, ID_CAPACITY)
+                : Slot.read(calibration, range, last.image.length, last);
         slot.replay(tailOf(last));
         return slot;
     }
 
-    private Effects tailOf(Stored last) { return new Effects(applied.array(), last.appliedBytes, applied.size() - last.appliedBytes); }
+    private Effects tailOf(Stored last) {
+        return new Effects(applied.array(), last.appliedBytes, applied.size() - last.appliedBytes);
+    }
 
     @Override
     public void close() {
