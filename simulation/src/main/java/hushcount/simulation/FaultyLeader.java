@@ -60,9 +60,7 @@ final class FaultyLeader implements UnaryOperator<byte[]> {
         }
         hasStruck = true;
         JudgedEntry.DayPart part = entry.days().getFirst();
-        Effects effects = withEffects
-                ? part.effects()
-                : new Effects(proposed, 0, 0);
+        Effects effects = withEffects ? part.effects() : new Effects(proposed, 0, 0);
         var again = new JudgedEntry.DayPart(part.day(), part.rows(), effects);
         return new JudgedEntry(entry.position(), entry.advance(), entry.stamps(), List.of(part, again)).encode();
     }

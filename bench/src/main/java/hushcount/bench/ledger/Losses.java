@@ -1,16 +1,16 @@
 package hushcount.bench.ledger;
 
-import hushcount.server.ledger.slot.Effects;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.Effects;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Compares a sample of listeners' counted events with those that whole keys and minutes would count. */
 final class Losses {
     private final ExactLedger exact;
-    
+
     private final int sample;
 
     // By key index.
@@ -36,7 +36,7 @@ final class Losses {
     void read(byte[] entry) {
         for (JudgedEntry.DayPart part : JudgedEntry.decode(entry).days()) {
             Effects effects = part.effects();
-for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+            for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
                 if (effects.listenerTag(effect) % sample == 0) {
                     add(effects.countedKeys(effect), counted);
                 }
