@@ -517,6 +517,21 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `PeerCapacityTest` | A follower's backlog now slows the intake, where it stopped it. |
 | `PlacementReconcilerTest` | The cold copy's case asks `canRelieve`. |
 
+## With the counters' journal
+
+| Test | Change |
+|---|---|
+| `LedgerServiceTest.anExpiredDaysRowsLeaveTheSnapshot` | It waits for the trim before its last seal. On a busy machine the erasure's snapshot could take that seal while the rows were still there, and the test made no later one. |
+| `OutboxTest`, `FeedServerTest` | They call `vouch()` after `linkInto`, which no longer waits for the disk. |
+
+## Changes that came with merged releases
+
+| Test | Change |
+|---|---|
+| `ReadTest.rankingsAndDownloadsWaitForADeadlineToo` | Each request asks for another minute. A repeated ranking no longer reaches the counters, and has no deadline. |
+| `ScopeTest.addRivals` | It starts a new node first. It changes published counts, which the old node would have kept, so the comparison would have passed emptily. |
+| `ReadPaceTest` | The same waits now follow from reads that are each charged the most. A second case has cheap reads. |
+
 ## Successors
 
 | Test | Change | Why |

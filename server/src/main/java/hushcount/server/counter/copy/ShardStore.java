@@ -3,6 +3,7 @@ package hushcount.server.counter.copy;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Archive;
+import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
@@ -10,6 +11,7 @@ import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
@@ -34,6 +36,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,7 @@ public final class ShardStore implements AutoCloseable {
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
+    final Journal journal;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
     private final NavigableSet<Integer> archived = new ConcurrentSkipListSet<>();
@@ -71,13 +75,20 @@ public final class ShardStore implements AutoCloseable {
     private record End(int minute, long digest) {}
 
     public ShardStore(
-            int shard, Path root, KeyHasher hasher, Pages pages, OpenArchives openArchives, Semaphore restoring)
+            int shard,
+            Path root,
+            KeyHasher hasher,
+            Pages pages,
+            Journal journal,
+            OpenArchives openArchives,
+            Semaphore restoring)
             throws IOException {
         this.restoring = restoring;
         this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
+        this.journal = journal;
         this.openArchives = openArchives;
         directory.deleteScratch();
         unusedLogs = new UnusedLogs(directory);
@@ -172,8 +183,21 @@ public final class ShardStore implements AutoCloseable {
         }
     }
 
-    public boolean hasUnsavedRelease(View view) {
-        return live.values().stream().anyMatch(day -> day.hasUnsavedRelease(view));
+    /** Whether a release waits, or may come to wait, for this copy's disk. */
+    public boolean isAwaited(View view) {
+        return live.values().stream().anyMatch(day -> day.isAwaited(view));
+    }
+
+    /** Whether a minute is durable only by the journal, until the next {@link #save}. */
+    public boolean restsOnJournal() {
+        return restsOnJournal(_ -> true);
+    }
+
+    public boolean restsOnJournal(IntPredicate ofMinute) {
+        return live.values().stream()
+                .filter(day -> !isDamaged(day.identity().day()))
+                .flatMapToInt(day -> day.minuteOnlyInJournal().stream())
+                .anyMatch(ofMinute);
     }
 
     public long unsavedBytes() {
@@ -333,7 +357,9 @@ public final class ShardStore implements AutoCloseable {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
         LiveDay begun = new LiveDay(
-                new DayTally(identity, plan, hasher, pages, firstMinute, position), new DayLog(directory.log(day)));
+                journal,
+                new DayTally(identity, plan, hasher, pages, firstMinute, position),
+                new DayLog(directory.log(day)));
         live.put(day, begun);
         return begun;
     }
@@ -348,7 +374,7 @@ public final class ShardStore implements AutoCloseable {
         DayLog log = new DayLog(directory.log(day));
         LiveDay loaded = null;
         try {
-            log.recover();
+            recoverIfPresent(log);
             DayContents contents = log.contents();
             if (contents != null && unusedLogs.spareUnreadEnd(requireOwn(contents, day), view)) {
                 log.close();
@@ -356,11 +382,12 @@ public final class ShardStore implements AutoCloseable {
                 log.recover();
                 contents = log.contents();
             }
+            contents = addJournaledMinute(log, day);
             if (contents == null) {
                 return Optional.empty();
             }
             Optional<Plan> plan = planOf(view, contents.commit().identity());
-            loaded = plan.isPresent() ? new LiveDay(restore(contents, plan.get()), log) : null;
+            loaded = plan.isPresent() ? new LiveDay(journal, restore(contents, plan.get()), log) : null;
             if (loaded != null) {
                 unusedLogs.deleteIfReplaced(loaded, view);
             }
@@ -376,6 +403,26 @@ public final class ShardStore implements AutoCloseable {
                 log.close();
             }
         }
+    }
+
+    private static void recoverIfPresent(DayLog log) throws IOException {
+        try {
+            log.recover();
+        } catch (NoSuchFileException nothingSaved) {
+            // The journal may still have the day's first minute.
+        }
+    }
+
+    /** Writes the checkpoint that an earlier process had only journaled, if there is one. Returns the log's contents. */
+    private @Nullable DayContents addJournaledMinute(DayLog log, int day) throws IOException {
+        Optional<Checkpoint> journaled = journal.checkpointAfter(shard, day, log.contents());
+        if (journaled.isEmpty()) {
+            return log.contents();
+        }
+        if (log.contents() == null) {
+            unusedLogs.makeWay(day);
+        }
+        return log.append(journaled.get());
     }
 
     private DayTally restore(DayContents contents, Plan plan) {
@@ -401,7 +448,10 @@ public final class ShardStore implements AutoCloseable {
                 return true;
             }
         }
-        return false;
+        // A journal that could not be read at the last load may be sound by now too.
+        return live.values().stream()
+                .flatMap(day -> journal.checkpointAfter(shard, day.identity().day(), day.saved()).stream())
+                .anyMatch(journaled -> journaled.commit().lastSinceEpoch() > pastMinute);
     }
 
     synchronized boolean takeBack(View view, int day, int pastMinute) throws IOException {

@@ -11,6 +11,7 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.journal.Trail;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ final class OpenMinute {
         expect(salts.then(minute, drawn));
     }
 
-    void add(List<Slice> slices) {
+    void add(List<Slice> slices, Trail trail) {
         candidates.renew(minute);
         prepareKnownKeys();
         RowBatch rows = ROWS.get();
@@ -116,12 +117,13 @@ final class OpenMinute {
                 continue;
             }
             for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {
-                count(rows);
+                count(rows, trail);
             }
         }
         if (rows.keys.size > 0) {
-            count(rows);
+            count(rows, trail);
         }
+        trail.endRows();
         candidates.setNewBars();
     }
 
@@ -193,12 +195,13 @@ final class OpenMinute {
         }
     }
 
-    private void count(RowBatch rows) {
+    private void count(RowBatch rows, Trail trail) {
         rows.hash(hasher);
         keys.internTags(rows.keys);
         for (int next = counts.addPlainRows(rows.keys, rows.deltas, lowestFloor, highestFloor) - 1; next >= 0; next--) {
             addRow(rows, rows.keys.left[next]);
         }
+        trail.addRows(rows.keys.ordinals, rows.deltas, rows.keys.size);
         rows.clear();
     }
 
@@ -206,6 +209,7 @@ final class OpenMinute {
         int tag = rows.keys.tags[i];
         long fingerprint = rows.keys.fingerprints[i];
         int ordinal = keys.intern(tag, fingerprint);
+        rows.keys.ordinals[i] = ordinal;
         long before = counts.add(ordinal, tag, fingerprint, rows.deltas[i]);
         long floor = plan.calibration().floor(KeyCodec.keyIndex(rows.bytes, rows.offsets[i]));
         if (before < floor && before + rows.deltas[i] >= floor) {
