@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import hushcount.server.identity.NodeAddress;
@@ -17,16 +18,19 @@ import java.util.List;
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
     @JsonSubTypes.Type(name = "retire-certificates", value = AdminRequest.RetireCertificates.class),
+    @JsonSubTypes.Type(name = "retire-join-secrets", value = AdminRequest.RetireJoinSecrets.class),
     @JsonSubTypes.Type(name = "show-upgrade", value = AdminRequest.ShowUpgrade.class),
     @JsonSubTypes.Type(name = "finalize-upgrade", value = AdminRequest.FinalizeUpgrade.class),
     @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
     @JsonSubTypes.Type(name = "end-maintenance", value = AdminRequest.EndMaintenance.class),
     @JsonSubTypes.Type(name = "show-maintenance", value = AdminRequest.ShowMaintenance.class),
+    @JsonSubTypes.Type(name = "show-trouble", value = AdminRequest.ShowTrouble.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
+    @JsonSubTypes.Type(name = "skip-store-check", value = AdminRequest.SkipStoreCheck.class),
     @JsonSubTypes.Type(name = "claim", value = AdminRequest.Claim.class),
     @JsonSubTypes.Type(name = "begin", value = AdminRequest.Begin.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
@@ -48,6 +52,14 @@ public sealed interface AdminRequest {
     /** Has all nodes refuse a member's certificates that became valid before that time. */
     record RetireCertificates(String node, Instant before) implements AdminRequest {}
 
+    /**
+     * The same for every certificate that was signed with a join secret from before that time.
+     *
+     * @param evenInUse if not, it is refused while a running node has such a certificate
+     */
+    record RetireJoinSecrets(
+            Instant before, @JsonProperty("even_in_use") boolean evenInUse) implements AdminRequest {}
+
     /** Answered with an {@link UpgradeStatus}, as is the next. */
     record ShowUpgrade() implements AdminRequest {}
 
@@ -62,6 +74,9 @@ public sealed interface AdminRequest {
 
     record ShowMaintenance() implements AdminRequest {}
 
+    /** Answered with a {@link Trouble}. */
+    record ShowTrouble() implements AdminRequest {}
+
     /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
     record GiveUp(String node) implements AdminRequest {}
 
@@ -75,6 +90,9 @@ public sealed interface AdminRequest {
 
     /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
     record DeclareMoved() implements AdminRequest {}
+
+    /** The operator's word, in place of a silent object store's, that no disk was put back. */
+    record SkipStoreCheck() implements AdminRequest {}
 
     /** The word of whoever has the authority's key that there is no backup of tokens and settings to restore. */
     record Claim(String proof) implements AdminRequest {}
