@@ -263,6 +263,9 @@ final class SimulatedNode {
                             new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()), world),
                     HeapLender.UNLIMITED,
                     LedgerLimits.TINY,
+                    _ -> {
+                        throw new UnsupportedOperationException("no scenario has an object store");
+                    },
                     /* leastJournalBytes= */ 256,
                     new PrometheusRegistry());
             peers.registerForAnyCertificate(
