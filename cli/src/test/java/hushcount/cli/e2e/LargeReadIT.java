@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
-import java.time.Duration;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
-import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -23,11 +21,11 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -158,7 +156,8 @@ class LargeReadIT {
         try (HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             Deadline admitted = Deadline.after(Duration.ofSeconds(15));
-            HttpResponse<String> answer = http.sendAsync(request, BodyHandlers.ofString()).join();
+            HttpResponse<String> answer =
+                    http.sendAsync(request, BodyHandlers.ofString()).join();
             while (List.of(429, 503).contains(answer.statusCode()) && !admitted.passed()) {
                 Deadline.sleep(Duration.ofSeconds(1));
                 answer = http.sendAsync(request, BodyHandlers.ofString()).join();
