@@ -179,7 +179,7 @@ public final class ControllerService implements AutoCloseable {
     private CompletableFuture<byte[]> watch(byte[] request) {
         long known = Json.read(request, Long.class);
         return asCheckedLeader(_ ->
-                env.within(rosters.heartbeat(), board.reach(known + 1), null).thenApply(_ -> board.patchFrom(known)));
+                env.within(rosters.heartbeat(), board.reach(known + 1), null).thenCompose(_ -> patchFrom(known)));
     }
 
     private CompletableFuture<byte[]> freshView(byte[] request) {
@@ -191,7 +191,12 @@ public final class ControllerService implements AutoCloseable {
                             return env.within(
                                     FOR_FRESH_VIEW, board.reach(Math.max(known, state == null ? 1 : state.version())));
                         }))
-                .thenApply(_ -> board.patchFrom(known)));
+                .thenCompose(_ -> patchFrom(known)));
+    }
+
+    /** A whole view is packed on a thread of its own, since this one may be publishing, or serving the network. */
+    private CompletableFuture<byte[]> patchFrom(long known) {
+        return CompletableFuture.supplyAsync(() -> board.patchFrom(known), board.remembers(known) ? Runnable::run : env::spawn);
     }
 
     private CompletableFuture<byte[]> vouch(byte[] request) {

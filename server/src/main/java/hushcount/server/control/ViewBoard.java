@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import java.util.Optional;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.view.View;
@@ -17,7 +18,7 @@ final class ViewBoard {
     private static final int KEPT_VIEWS = 64;
 
     /** The newest view, with its patches as they are asked for: most nodes ask for the same one. */
-    private record Post(View view, Map<Long, byte[]> patches) {}
+    private record Post(View view, Map<Long, Patch> patches) {}
 
     private record Waiter(long version, CompletableFuture<Void> posted) {}
 
@@ -54,16 +55,41 @@ final class ViewBoard {
         return waiter.posted();
     }
 
+    /** Whether a node with this version gets a small patch, and not a whole view. */
+    synchronized boolean remembers(long version) {
+        return recent.containsKey(version);
+    }
+
     /** A patch from the asker's view to the newest, or nothing if there is no newer one. */
-    synchronized byte[] patchFrom(long version) {
+    byte[] patchFrom(long version) {
+        return find(version).map(Patch::packed).orElse(Protocol.NOTHING);
+    }
+
+    private synchronized Optional<Patch> find(long version) {
         if (newest == null || newest.view().version() <= version) {
-            return Protocol.NOTHING;
+            return Optional.empty();
         }
         View base = recent.get(version);
         View view = newest.view();
-        return newest.patches()
-                .computeIfAbsent(
-                        base == null ? 0 : version,
-                        _ -> ViewPatch.between(base, view).pack());
+        return Optional.of(newest.patches().computeIfAbsent(base == null ? 0 : version, _ -> new Patch(base, view)));
+    }
+
+    /** It is packed under a lock of its own, since a whole view takes a while and publishing needs the board's. */
+    private static final class Patch {
+        private final @Nullable View base;
+        private final View view;
+        private byte @Nullable [] packed;
+
+        Patch(@Nullable View base, View view) {
+            this.base = base;
+            this.view = view;
+        }
+
+        synchronized byte[] packed() {
+            if (packed == null) {
+                packed = ViewPatch.between(base, view).pack();
+            }
+            return packed;
+        }
     }
 }

@@ -126,23 +126,13 @@ public record ViewPatch(
                 now.progress());
     }
 
-    /** Every node is sent the same bytes, and a whole view shrinks to under a fifth. */
+    /** Every node is sent the same bytes. */
     public byte[] pack() {
-        ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (DeflaterOutputStream out = new DeflaterOutputStream(packed)) {
-            out.write(Json.write(this));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return packed.toByteArray();
+        return PatchCodec.pack(this);
     }
 
     public static ViewPatch unpack(byte[] packed) {
-        try (InflaterInputStream in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
-            return Json.read(in.readAllBytes(), ViewPatch.class);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return PatchCodec.unpack(packed);
     }
 
     /**
