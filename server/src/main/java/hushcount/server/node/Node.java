@@ -2,6 +2,7 @@ package hushcount.server.node;
 
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.http.HttpApi;
 import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
@@ -82,6 +83,7 @@ public final class Node implements AutoCloseable {
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
                 LedgerLimits.DEFAULT,
+                Journal.USUAL_LEAST_BYTES,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));
