@@ -36,6 +36,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
 | | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and why a small artist's week stays too low |
 | | [catalogue-history.md](catalogue-history.md) | Keeping the catalogue that each day was counted with |
+| | [merged-releases.md](merged-releases.md) | Answering rankings from a merged release |
+| | [years-of-days.md](years-of-days.md) | The view after years of days |
 | | [store-speed.md](store-speed.md) | Why the new ledger misses its targets for processor time, and what each change gained |
 | | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |

@@ -1,0 +1,37 @@
+# Answering rankings from a merged release
+
+## The problem
+
+Every top asked every counter shard, and then worked out its regions' estimators from the day's tallies. Risers also held the node's one turn while they waited for the network.
+Look-ups stopped at a fixed 250 a second and core.
+
+All figures are single runs of `bench/run reads --seconds 20`: three nodes on one core each, 100,000 events a second, some 37,000 listed keys, 5,000 reads offered a second, and a release every 20 s.
+**Other work shared those cores,** at a load average of 40 to 230 on 32 cores, and the nodes could not raise their threads' priorities. The runs warmed up for 15, 30 and 40 s.
+
+| Answered a second | Tops | Risers | New tops | Groups | Look-ups |
+|---|---|---|---|---|---|
+| Before | 59 | 53 | 16 | 5 | 765 |
+| Merged releases, their index, kept rankings, and a pace by processor time | 4,251 | 5,000 | 2,569 | 30 | 1,580 |
+| Also kept estimators and catalogue rows, one worker for equal questions, and no heap reserved for pages that are not fetched | 4,876 | | 4,112 | 5,000 | 1,255 |
+
+The changes of one row were measured only together. In the second row's profiles, estimators took 15% of a node during look-ups, the catalogue's rows 13% during new tops, and opening the catalogue and the plan's fingerprint 3% each during tops.
+
+**Verdicts did wait under these floods.** Their p99 was 0.4 s with no readers. In the last row it was 0.4 s beside tops, and 1.4 to 3.7 s beside the others. Whether priorities and cores of their own remove that is not measured.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep only whole answers | It does nothing for a question that is new, and most labels' questions are. It remains as the top layer. |
+| Merge every release on every node | A release of a million rows takes seconds to merge, which a lone top must not pay. So merging follows demand, and the largest rows come first. |
+| Keep each row's reading | About 460 bytes in several objects, which would reach the old generation every minute. Rows stay packed, and only the estimators are kept. |
+| An inverted index for each column, and one for words | One bit-sliced signature file serves fields, details, scopes and parts of words, in 64 bytes a row. The filter checks each candidate, so the scope is still enforced in one place. |
+| One node of each cell merges for the others | Not built. Each node that analysts keep asking merges for itself. |
+
+Only the chosen options were built.
+
+## What is left
+
+- Look-ups miss 5,000 a second by far. Their profile is flat: the request's own thread, a seek in every run, and the hand-overs between threads. A node now also keeps the rows of single keys, and hedges later while it is busy. Neither is in the table.
+- The ranking that starts a whole merge waits for it. With a million rows on the overloaded machine, one took 8.4 s where the others took 0.3 s.
+- Rankings over several days are kept only as whole answers.
