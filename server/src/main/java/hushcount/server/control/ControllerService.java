@@ -196,7 +196,8 @@ public final class ControllerService implements AutoCloseable {
 
     /** A whole view is packed on a thread of its own, since this one may be publishing, or serving the network. */
     private CompletableFuture<byte[]> patchFrom(long known) {
-        return CompletableFuture.supplyAsync(() -> board.patchFrom(known), board.remembers(known) ? Runnable::run : env::spawn);
+        return CompletableFuture.supplyAsync(
+                () -> board.patchFrom(known), board.remembers(known) ? Runnable::run : env::spawn);
     }
 
     private CompletableFuture<byte[]> vouch(byte[] request) {

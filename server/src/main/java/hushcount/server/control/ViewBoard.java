@@ -1,12 +1,12 @@
 package hushcount.server.control;
 
-import java.util.Optional;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

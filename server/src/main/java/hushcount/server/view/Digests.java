@@ -14,7 +14,9 @@ public final class Digests extends AbstractList<Long> implements RandomAccess {
     }
 
     public static Digests copyOf(List<Long> digests) {
-        return digests instanceof Digests same ? same : new Digests(digests.stream().mapToLong(Long::longValue).toArray());
+        return digests instanceof Digests same
+                ? same
+                : new Digests(digests.stream().mapToLong(Long::longValue).toArray());
     }
 
     public static Digests fromBytes(byte[] bytes) {

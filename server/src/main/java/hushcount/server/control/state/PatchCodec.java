@@ -28,7 +28,9 @@ final class PatchCodec {
     private static final String DIGESTS = "digests";
     private static final JsonMapper MAPPER = Json.MAPPER
             .rebuild()
-            .addModule(new SimpleModule().addSerializer(Publication.class, new PublicationWriter()).addDeserializer(Publication.class, new PublicationReader()))
+            .addModule(new SimpleModule()
+                    .addSerializer(Publication.class, new PublicationWriter())
+                    .addDeserializer(Publication.class, new PublicationReader()))
             .build();
 
     private PatchCodec() {}
@@ -50,7 +52,9 @@ final class PatchCodec {
     static ViewPatch unpack(byte[] packed) {
         ByteReader parts = new ByteReader(packed);
         try (InflaterInputStream json = new InflaterInputStream(new ByteArrayInputStream(parts.readBytes()))) {
-            return MAPPER.readerFor(ViewPatch.class).withAttribute(DIGESTS, parts).readValue(json);
+            return MAPPER.readerFor(ViewPatch.class)
+                    .withAttribute(DIGESTS, parts)
+                    .readValue(json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -60,14 +64,16 @@ final class PatchCodec {
         @Override
         public void serialize(Publication publication, JsonGenerator json, SerializationContext context) {
             json.writeNumber(publication.minute());
-            ((ByteWriter) context.getAttribute(DIGESTS)).writeBytes(Digests.copyOf(publication.digests()).toBytes());
+            ((ByteWriter) context.getAttribute(DIGESTS))
+                    .writeBytes(Digests.copyOf(publication.digests()).toBytes());
         }
     }
 
     private static final class PublicationReader extends ValueDeserializer<Publication> {
         @Override
         public Publication deserialize(JsonParser json, DeserializationContext context) {
-            return new Publication(json.getIntValue(), Digests.fromBytes(((ByteReader) context.getAttribute(DIGESTS)).readBytes()));
+            return new Publication(
+                    json.getIntValue(), Digests.fromBytes(((ByteReader) context.getAttribute(DIGESTS)).readBytes()));
         }
     }
 }

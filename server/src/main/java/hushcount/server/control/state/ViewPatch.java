@@ -1,6 +1,5 @@
 package hushcount.server.control.state;
 
-import hushcount.formats.Json;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
@@ -11,10 +10,6 @@ import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +17,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**

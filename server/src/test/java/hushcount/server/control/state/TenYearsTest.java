@@ -2,18 +2,18 @@ package hushcount.server.control.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import hushcount.server.control.release.Agreement;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.rpc.RpcConnection;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Agreement;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +40,8 @@ class TenYearsTest {
                     today.lateness(),
                     today.earliness(),
                     true,
-                    new Publication(Minutes.lastOf(day), digests.longs(SHARDS).boxed().toList())));
+                    new Publication(
+                            Minutes.lastOf(day), digests.longs(SHARDS).boxed().toList())));
         }
         days.addAll(cluster.state.schedule().days());
         cluster.state = cluster.state.with(cluster.state.schedule().withDays(Minutes.firstOf(TODAY - DAYS), days));
@@ -52,7 +53,9 @@ class TenYearsTest {
         byte[] whole = ViewPatch.between(null, view).pack();
 
         assertThat(whole.length).isLessThan(RpcConnection.MAX_MESSAGE_BYTES / 2);
-        assertThat(ViewPatch.unpack(whole).applyTo(null).equals(view)).as("the same view").isTrue();
+        assertThat(ViewPatch.unpack(whole).applyTo(null).equals(view))
+                .as("the same view")
+                .isTrue();
     }
 
     @Test
@@ -64,7 +67,8 @@ class TenYearsTest {
         View after = ViewPatch.unpack(patch).applyTo(before);
 
         assertThat(patch.length).isLessThan(4096);
-        assertThat(after.schedule().day(TODAY).orElseThrow().closing()).isEqualTo(cluster.state.progress().published());
+        assertThat(after.schedule().day(TODAY).orElseThrow().closing())
+                .isEqualTo(cluster.state.progress().published());
         int first = Minutes.firstOf(TODAY - DAYS);
         assertThat(after.standing(first)).isInstanceOf(View.Published.class).isEqualTo(before.standing(first));
     }
