@@ -374,7 +374,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:
@@ -386,7 +386,8 @@ paths:
                 node: {description: "add-node: its id, host, port and zone. drain, give-up and retire-certificates: its id.", type: [object, string]}
                 nodes: {description: "begin-maintenance and end-maintenance: their ids. To end-maintenance, none means all.", type: array, items: {type: string}}
                 length: {description: "begin-maintenance: how long the mark lasts, such as PT1H", type: string}
-                before: {description: "retire-certificates: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
+                before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
+                even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
                 proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
@@ -755,6 +756,7 @@ components:
       required: [published_minute, lag_seconds, withheld, nodes, problems]
       properties:
         published_minute: {type: [string, "null"], format: date-time}
+        backed_up_minute: {description: "The newest release that the object store holds whole, if the settings name a store.", type: string, format: date-time}
         lag_seconds: {description: Since the end of the oldest unpublished minute., type: number}
         oldest_report_seconds: {description: How old the news of some node may be., type: [number, "null"]}
         withheld:

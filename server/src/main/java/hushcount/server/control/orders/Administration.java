@@ -19,6 +19,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.LostDays;
@@ -70,16 +71,20 @@ public record Administration(
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
             case AdminRequest.RetireCertificates(String node, Instant before) -> retireCertificates(node, before);
+            case AdminRequest.RetireJoinSecrets(Instant before, boolean _) ->
+                retireCertificates(AddressBook.JOIN_SECRETS, before);
             case AdminRequest.ShowUpgrade() -> unchanged(new Upgrade(state, nodeReports).describe());
             case AdminRequest.FinalizeUpgrade() -> new Upgrade(state, nodeReports).order();
             case AdminRequest.BeginMaintenance(List<String> nodes, Duration length) ->
                 new Maintenance(state, nodeReports).begin(nodes, length, nowMillis);
             case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
+            case AdminRequest.ShowTrouble() -> unchanged(new Triage(state, nodeReports, overdue).examine());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.DeclareMoved() -> declareMoved();
+            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state).skipCheck();
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
@@ -218,7 +223,7 @@ public record Administration(
     private Decision retireCertificates(String node, Instant before) {
         Roster roster = state.topology().roster();
         Map<String, String> answer = Map.of("retired", node);
-        if (roster.node(node).isEmpty()
+        if ((roster.node(node).isEmpty() && !node.equals(AddressBook.JOIN_SECRETS))
                 || !before.isAfter(roster.certifiedFrom().getOrDefault(node, Instant.MIN))) {
             return unchanged(answer);
         }
@@ -457,6 +462,7 @@ public record Administration(
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));
         }
+        new StoreOrders(state).requireNoDayIsLeftBehind(settings);
         Policy old = state.policy();
         Instant changed =
                 Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));
