@@ -6,17 +6,18 @@ Every top asked every counter shard, and then worked out its regions' estimators
 Look-ups stopped at a fixed 250 a second and core.
 
 All figures are single runs of `bench/run reads --seconds 20`: three nodes on one core each, 100,000 events a second, some 37,000 listed keys, 5,000 reads offered a second, and a release every 20 s.
-**Other work shared those cores,** at a load average of 40 to 230 on 32 cores, and the nodes could not raise their threads' priorities. The runs warmed up for 15, 30 and 40 s.
+**Other work shared those cores,** at a load average of 40 to 230 on 32 cores, and the nodes could not raise their threads' priorities. The runs warmed up for 15, 30, 40 and 45 s a case. The third began with its look-ups, on cold code, so the last row overstates what its changes gained.
 
 | Answered a second | Tops | Risers | New tops | Groups | Look-ups |
 |---|---|---|---|---|---|
 | Before | 59 | 53 | 16 | 5 | 765 |
 | Merged releases, their index, kept rankings, and a pace by processor time | 4,251 | 5,000 | 2,569 | 30 | 1,580 |
 | Also kept estimators and catalogue rows, one worker for equal questions, and no heap reserved for pages that are not fetched | 4,876 | | 4,112 | 5,000 | 1,255 |
+| Also kept rows of single keys, and later hedges on a busy node | 5,000 | 5,000 | | | 4,991 |
 
 The changes of one row were measured only together. In the second row's profiles, estimators took 15% of a node during look-ups, the catalogue's rows 13% during new tops, and opening the catalogue and the plan's fingerprint 3% each during tops.
 
-**Verdicts did wait under these floods.** Their p99 was 0.4 s with no readers. In the last row it was 0.4 s beside tops, and 1.4 to 3.7 s beside the others. Whether priorities and cores of their own remove that is not measured.
+**Verdicts did wait under these floods.** Their p99 was 0.4 s with no readers. In the third row it was 1.4 s beside new tops and 2 s beside groups. In the last it rose from 0.2 to 0.6 s. Whether priorities and cores of their own remove that is not measured.
 
 ## Options
 
@@ -32,6 +33,6 @@ Only the chosen options were built.
 
 ## What is left
 
-- Look-ups miss 5,000 a second by far. Their profile is flat: the request's own thread, a seek in every run, and the hand-overs between threads. A node now also keeps the rows of single keys, and hedges later while it is busy. Neither is in the table.
+- Look-ups that all name different keys were not measured alone. Their profile is flat: the request's own thread, a seek in every run, and the hand-overs between threads.
 - The ranking that starts a whole merge waits for it. With a million rows on the overloaded machine, one took 8.4 s where the others took 0.3 s.
 - Rankings over several days are kept only as whole answers.
