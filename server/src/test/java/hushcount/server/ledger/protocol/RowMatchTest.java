@@ -17,7 +17,6 @@ import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.SettingsToml;
@@ -80,8 +79,7 @@ class RowMatchTest implements Request.Reply {
                 }
             }
         }
-        int size = EffectLayout.of(CALIBRATION).size();
-        effects = new Effects(logged.array(), 0, logged.size() / size, size);
+        effects = Effects.in(logged);
     }
 
     private void keep(Rows logged) {
