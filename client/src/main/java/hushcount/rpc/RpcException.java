@@ -3,6 +3,8 @@ package hushcount.rpc;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Why a call has no answer. After a time-out or a lost connection, the request may or may not have been handled. */
 public final class RpcException extends RuntimeException {
@@ -26,8 +28,12 @@ public final class RpcException extends RuntimeException {
     private final Kind kind;
 
     public RpcException(Kind kind, String message) {
+        this(kind, message, null);
+    }
+
+    RpcException(Kind kind, String message, @Nullable Throwable cause) {
         // A dead peer fails many calls, and the stack would show only the reader or the timer.
-        super(message, null, false, false);
+        super(message, cause, false, false);
         this.kind = kind;
     }
 
@@ -43,6 +49,13 @@ public final class RpcException extends RuntimeException {
 
     public static boolean is(Kind kind, Throwable failure) {
         return unwrap(failure) instanceof RpcException refusal && refusal.kind == kind;
+    }
+
+    /** Whether the peer runs, but one end does not accept the other's certificate, token or release. */
+    public static boolean isRejection(Throwable failure) {
+        return is(Kind.UNAUTHORIZED, failure)
+                || is(Kind.INCOMPATIBLE, failure)
+                || unwrap(failure).getCause() instanceof SSLException;
     }
 
     /** The message of a failure, or its type if it has none. */

@@ -126,7 +126,7 @@ final class RpcSession implements FrameInput.Receiver {
             open(dialled);
             flush();
         } catch (IOException | RuntimeException e) {
-            fail(Kind.UNREACHABLE, dialled == null ? RpcException.describe(e) : dialled.explain(e));
+            fail(Kind.UNREACHABLE, dialled == null ? RpcException.describe(e) : dialled.explain(e), e);
             if (dialled != null) {
                 dialled.close("the greeting failed");
             }
@@ -250,7 +250,11 @@ final class RpcSession implements FrameInput.Receiver {
 
     /** Ends the session and all its calls. The first cause stands. */
     void fail(Kind kind, String cause) {
-        RpcException error = error(kind, cause);
+        fail(kind, cause, null);
+    }
+
+    private void fail(Kind kind, String cause, @Nullable Exception origin) {
+        RpcException error = new RpcException(kind, peer + ": " + cause, origin);
         List<Call> unanswered;
         synchronized (this) {
             if (failure != null) {

@@ -5,6 +5,7 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcConnection;
+import hushcount.rpc.RpcException;
 import hushcount.server.admin.Status;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.orders.DeadNodes;
@@ -27,6 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 
@@ -39,6 +43,8 @@ final class DeclareDead implements AutoCloseable {
     private final String self;
     private final Roster roster;
     private final Map<String, RpcConnection> nodes = new LinkedHashMap<>();
+    /** By node, why it turned the latest call away. */
+    private final Map<String, String> rejections = new ConcurrentSkipListMap<>();
 
     DeclareDead(NodeDirectory folder) throws IOException {
         NodeConfig config = ClusterDirectory.readConfig(folder.config());
@@ -58,8 +64,9 @@ final class DeclareDead implements AutoCloseable {
      *
      * @param silent the other nodes that do not
      * @param controllerHasMajority counting this node, even if it is stopped
+     * @param rejections the reasons of the nodes that run, but cannot be asked under this folder's certificate
      */
-    record RollCall(boolean controllerLeads, boolean selfRuns, List<String> silent, boolean controllerHasMajority) {}
+    record RollCall(boolean controllerLeads, boolean selfRuns, List<String> silent, boolean controllerHasMajority, SortedMap<String, String> rejections) {}
 
     RollCall callRoll() {
         Set<String> running = new HashSet<>();
@@ -76,7 +83,7 @@ final class DeclareDead implements AutoCloseable {
                 status(running).isPresent(),
                 running.contains(self),
                 silent,
-                2 * controller.stream().filter(silent::contains).count() < controller.size());
+                2 * controller.stream().filter(silent::contains).count() < controller.size(), new TreeMap<>(rejections));
     }
 
     void run(List<String> dead, boolean moved, Duration patience) throws IOException {
@@ -149,7 +156,9 @@ final class DeclareDead implements AutoCloseable {
                         node,
                         connection
                                 .call(method, Json.write(request), FOR_ANSWER)
-                                .handle((answer, _) -> Optional.ofNullable(answer)));
+                                .handle((answer, failure) -> {
+ rejections.compute(node, (_, _) -> failure != null && RpcException.isRejection(failure) ? RpcException.describe(failure) : null);
+ return Optional.ofNullable(answer); }));
             }
         });
         Map<String, byte[]> answers = new LinkedHashMap<>();

@@ -10,7 +10,10 @@ import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import hushcount.server.identity.NodeDirectory;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,7 @@ class RecoverIT {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             drill.playMinute();
             drill.awaitSettled();
+            assertThatBadCertificatesAreNotTakenForDeaths(drill);
             drill.running().forEach(LocalNode::kill);
             Path folder = drill.node("n1").directory().root();
             Cli.Run alone = Cli.in(work).run("admin", "recover", "--node", folder, "--confirm", "declare-dead");
@@ -116,6 +120,15 @@ class RecoverIT {
             drill.publishUntil(drill.now());
             assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
         }
+    }
+
+    private void assertThatBadCertificatesAreNotTakenForDeaths(Drill drill) throws IOException {
+        Cli.in(work).run("init", "--dir", "other", "--hosts", "127.0.0.1").ok();
+        NodeDirectory mixedUp = new NodeDirectory(work.resolve("other/nodes/n1"));
+        Files.copy(drill.node("n1").directory().config(), mixedUp.config(), StandardCopyOption.REPLACE_EXISTING);
+        Cli.in(work)
+                .run("admin", "recover", "--node", mixedUp.root(), "--confirm", "declare-controller-lost")
+                .failsWith("run, but cannot be asked");
     }
 
     private static Cli.Run recover(Drill drill, String confirmed) {
