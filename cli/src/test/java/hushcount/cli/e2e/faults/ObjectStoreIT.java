@@ -51,6 +51,10 @@ class ObjectStoreIT {
                 drill.playMinute();
                 awaitBackup(drill);
             }
+            drill.await("the closed day", () -> store.names("days/").toString().contains("closed.plan"));
+            store.bucket.delete(archiveInStore(7).orElseThrow());
+            drill.playMinute();
+            drill.await("the deleted archive's return", () -> archiveInStore(7).isPresent());
             drill.node("n1").kill();
             drill.playMinute();
             awaitBackup(drill);
@@ -233,6 +237,12 @@ class ObjectStoreIT {
     private static void awaitBackup(Drill drill) {
         Instant newest = drill.now().minus(ofMinutes(1));
         drill.awaitStatus("the backup of " + newest, status -> newest.equals(status.backedUpMinute()));
+    }
+
+    private Optional<String> archiveInStore(int shard) {
+        return store.names("counts/").stream()
+                .filter(name -> name.contains("/archives/" + shard + "."))
+                .findFirst();
     }
 
     private static long archivesOfFirstDay(Drill drill) {

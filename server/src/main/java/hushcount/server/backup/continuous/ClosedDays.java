@@ -17,10 +17,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 
-/** The leader's care of closed days in the store: it uploads them, offloads the old ones, and deletes the expired. For one thread. */
+/** The leader's care of closed days in the store: it uploads and checks them, offloads the old ones, and deletes the expired. For one thread. */
 final class ClosedDays {
     private final DayUpload uploads;
     private final ControllerLink controller;
+    /** The days whose pieces are looked for in every round, until all are there. */
+    private final Set<Integer> doubted = new TreeSet<>();
+
+    private int lastDoubtedDay;
+    private int minuteOfLastDoubt;
 
     ClosedDays(DayUpload uploads, ControllerLink controller) {
         this.uploads = uploads;
@@ -31,15 +36,20 @@ final class ClosedDays {
     void bringUpToDate(Round round) throws IOException {
         View view = round.view();
         NavigableSet<Checkpoint> listed = Checkpoint.listIn(round.bucket());
+        doubtNextDay(view);
         List<Day> lacking = new ArrayList<>();
         Set<Integer> offloaded = new TreeSet<>();
         for (Day day : retainedDays(view)) {
             StoredDay stored = new StoredDay(round.bucket(), day);
             Checkpoint last = stored.checkpointAt(Objects.requireNonNull(day.closing()));
             boolean mayLeave = mayLeaveTheNodes(day, round);
-            if (!listed.contains(last) || (mayLeave && !day.offloaded() && !stored.isWhole(last))) {
+            boolean needsCheck = doubted.contains(day.number()) || (mayLeave && !day.offloaded());
+            if (!listed.contains(last) || (needsCheck && !stored.isWhole(last))) {
                 lacking.add(day);
-            } else if (mayLeave) {
+                continue;
+            }
+            doubted.remove(day.number());
+            if (mayLeave) {
                 offloaded.add(day.number());
             }
         }
@@ -51,6 +61,16 @@ final class ClosedDays {
         if (!view.progress().halted()) {
             tidy(round, listed);
             upload(round, lacking);
+        }
+    }
+
+    /** A person or a bucket's lifecycle rule may delete objects at any time, so the days are checked in turn, one a minute. */
+    private void doubtNextDay(View view) {
+        List<Integer> days = retainedDays(view).stream().map(Day::number).toList();
+        if (!days.isEmpty() && minuteOfLastDoubt != view.progress().nextMinute()) {
+            minuteOfLastDoubt = view.progress().nextMinute();
+            lastDoubtedDay = days.stream().filter(day -> day < lastDoubtedDay).findFirst().orElse(days.getFirst());
+            doubted.add(lastDoubtedDay);
         }
     }
 

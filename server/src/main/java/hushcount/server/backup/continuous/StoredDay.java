@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * One day's counts in the store. They are encrypted under the day's secret, so that nodes can read an offloaded day for as long as
@@ -75,22 +76,23 @@ final class StoredDay {
         }
     }
 
-    /** Somebody may have deleted objects since. A log is asked about with each release, so only its end is looked for. */
+    /** Somebody may have deleted objects since. */
     boolean stillHas(StoredFile file) throws IOException {
-        return file.archive()
-                ? isListed(file, bucket.list(folderOf(name()) + StoredFile.ARCHIVES + file.shard() + "."))
-                : bucket.has(nameOf(file.pieces().getLast()));
+        return isListed(file, bucket.list(folderOf(name()) + file.prefix()));
     }
 
     void delete(StoredFile.Piece piece) throws IOException {
         bucket.delete(nameOf(piece));
     }
 
-    /** Whether the store lists every piece of every shard's archive. */
+    /** Whether the store lists every piece of the archive of every shard that was not given up. */
     boolean isWhole(Checkpoint closed) throws IOException {
         Map<Integer, StoredFile> files = soundFilesOf(closed);
         Map<String, Long> sizes = bucket.list(folderOf(name()) + StoredFile.ARCHIVES);
-        return files.size() == day.counterShards() && files.values().stream().allMatch(file -> isListed(file, sizes));
+        return IntStream.range(0, day.counterShards())
+                .filter(shard -> !day.givenUpShards().contains(shard))
+                .mapToObj(files::get)
+                .allMatch(file -> file != null && isListed(file, sizes));
     }
 
     private boolean isListed(StoredFile file, Map<String, Long> sizes) {

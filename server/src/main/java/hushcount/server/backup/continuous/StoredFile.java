@@ -40,10 +40,15 @@ record StoredFile(int shard, String id, boolean archive, long bytes, String node
         return piecesFrom(bytes).stream().findFirst();
     }
 
+    /** What the names of its pieces start with. */
+    String prefix() {
+        return (archive ? ARCHIVES : LOGS) + shard + "." + id + ".";
+    }
+
     private Piece piece(long number) {
         int length = (int) Math.min(PIECE_BYTES, bytes - number * PIECE_BYTES);
         return new Piece(
-                (archive ? ARCHIVES : LOGS) + shard + "." + id + "." + number + "." + length,
+                prefix() + number + "." + length,
                 number * PIECE_BYTES,
                 length);
     }
