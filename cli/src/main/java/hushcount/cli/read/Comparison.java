@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Several tracks, albums, artists or labels period by period, by the clock or by the time since each one's release. */
 final class Comparison {
+    private static final String ANY_VALUE = "-";
     private static final List<Column> LEADING = List.of(
             new Column("minute", Column.Type.TEXT),
             new Column("minutes_since_release", Column.Type.INTEGER),
@@ -98,6 +100,7 @@ final class Comparison {
         return response.require()
                 .required("rows")
                 .valueStream()
+                .map(row -> release == null ? row : withoutTimeBefore(release, row, api, key))
                 .map(row -> {
                     Instant minute = Instant.parse(row.required("minute").asString());
                     Long minutesOut = release == null
@@ -108,18 +111,57 @@ final class Comparison {
                 .toList();
     }
 
+    /** A series starts with a whole period, which would have an earlier single's plays from before the release. */
+    private static JsonNode withoutTimeBefore(Instant release, JsonNode row, Api api, Map<String, String> key) {
+        Instant since = release.truncatedTo(ChronoUnit.MINUTES).minusSeconds(60);
+        if (!Instant.parse(row.required("change_since").asString()).isBefore(since)) {
+            return row;
+        }
+        return api.query("/v1/counts", Map.of("keys", List.of(key), "group_by", List.of(), "since", since, "minute", row.required("minute")))
+                .require()
+                .required("rows")
+                .required(0)
+                .asObject()
+                .set("minute", row.required("minute"));
+    }
+
+    /**
+     * A row for each of a key's tracks and their times of release. It reads a key that has the track among its fields, since the one
+     * that is compared may be a rollup's. The counts are not used, so any value will do for a field that is not given.
+     */
+    private static JsonNode tracksOf(Api api, Map<String, String> key) {
+        JsonNode catalogue = api.read("/v1/catalogue").require();
+        String item = catalogue.path("field").asString("");
+        Map<String, String> ofTracks = new HashMap<>(key);
+        ofTracks.keySet().retainAll(textsOf(catalogue.required("columns")));
+        List<String> fields = api.read("/v1/privacy").require().findValues("key").stream()
+                .map(Comparison::textsOf)
+                .filter(names -> names.contains(item))
+                .findFirst()
+                .orElseThrow(() -> new Failure("--first needs a catalogue with dates of release"));
+        fields.forEach(field -> ofTracks.put(field, key.getOrDefault(field, ANY_VALUE)));
+        if (!key.containsKey(item)) {
+            ofTracks.remove(item);
+        }
+        return api.query("/v1/counts", Map.of("keys", List.of(ofTracks), "group_by", List.of(item, "released")))
+                .require()
+                .required("rows");
+    }
+
+    private static List<String> textsOf(JsonNode array) {
+        return array.valueStream().map(JsonNode::asString).toList();
+    }
+
     /** The time that most of its tracks have, so that an earlier single does not date an album. The dashboard's profile.js does the same. */
     private static Instant releaseOf(Api api, String name, Map<String, String> key, ZoneId zone) {
         Map<Instant, Long> tracks = new TreeMap<>();
-        for (JsonNode row : api.query("/v1/counts", Map.of("keys", List.of(key), "group_by", List.of("released")))
-                .require()
-                .required("rows")) {
+        for (JsonNode row : tracksOf(api, key)) {
             String released = row.required("released").asString();
             if (released.matches("\\d{4}-\\d\\d-\\d\\d(T.*)?")) {
                 Instant time = released.contains("T")
                         ? Times.instant(released)
                         : LocalDate.parse(released).atStartOfDay(zone).toInstant();
-                tracks.merge(time, row.required("keys").asLong(), Long::sum);
+                tracks.merge(time, 1L, Long::sum);
             }
         }
         return tracks.entrySet().stream()
