@@ -11,6 +11,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import hushcount.server.admin.Refusal;
+import hushcount.server.http.signon.Providers;
+import hushcount.server.http.signon.Registration;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,12 +72,45 @@ class SignOnTest extends WithStagedNode {
     }
 
     @Test
+    void somebodyAtTwoLabelsSeesBothAlsoIfSheIsInAnArtistsGroup() throws Exception {
+        node.controller.tokens.addAll(List.of(
+                provider.tokenFor("ada", Role.ANALYST).granted(only("artist", "Ada")),
+                provider.tokenFor("harbour", Role.ANALYST).granted(only("label", "Harbour")),
+                provider.tokenFor("rival", Role.ANALYST).granted(only("label", "Rival"))));
+        node.controller.announce();
+        String token = provider.sign(provider.memberOf("ada", "harbour", "rival"));
+
+        assertThat(node.send(node.request(token, "/v1/catalogue")).json().get("where").toString())
+                .contains("Harbour", "Rival");
+    }
+
+    @Test
+    void unfinishedCallsToOneProviderLeaveRoomForAnother() throws Exception {
+        try (StagedProvider other = new StagedProvider()) {
+            Providers providers = new Providers();
+
+            assertThat(withAllPermitsTaken(providers, () -> providers.call(new Registration(other.issuer, "hushcount"), _ -> "reached")))
+                    .isEqualTo("reached");
+        }
+    }
+
+    /** Nests calls to the usual provider until one is refused, and does the work while all the others are under way. */
+    private String withAllPermitsTaken(Providers providers, Supplier<String> work) {
+        try {
+            return providers.call(new Registration(provider.issuer, "hushcount"), _ -> withAllPermitsTaken(providers, work));
+        } catch (Refusal busy) {
+            return assertDoesNotThrow(work::get);
+        }
+    }
+
+    @Test
     void onlyAnUnexpiredIdTokenOfThatProviderForThisClientIsTaken() throws Exception {
         try (StagedProvider other = new StagedProvider()) {
             for (String token : List.of(
                     "america",
                     provider.sign(provider.memberOf("canteen")),
                     provider.sign(provider.memberOf("america").audience("payroll")),
+                    provider.sign(provider.memberOf("america").audience(List.of("payroll", "hushcount")).claim("azp", "payroll")),
                     provider.sign(provider.memberOf("america")
                             .claim("exp", Instant.now().getEpochSecond() - 60)),
                     provider.sign(provider.memberOf("america").claim("exp", null)),

@@ -18,6 +18,7 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     private static final Comparator<Token> WIDEST_FIRST = Comparator.comparing(
                     (Token token) -> token.role() != Role.OPERATOR)
             .thenComparingInt(token -> token.grant().where().size())
+            .thenComparing(token -> !token.grant().where().containsKey("label"))
             .thenComparing(token -> token.grant().seesAhead() == null)
             .thenComparing(Token::name);
 

@@ -164,7 +164,13 @@ public final class Provider {
     /** Checks the signature, the issuer, the audience and any nonce, but not the expiry. */
     IDTokenClaimsSet claimsOf(JWT idToken, @Nullable String nonce) {
         try {
-            return validator.validate(idToken, Nonce.parse(nonce));
+            IDTokenClaimsSet claims = validator.validate(idToken, Nonce.parse(nonce));
+            // The library takes any token that has this client among its audiences.
+            String holder = claims.getStringClaim(IDTokenClaimsSet.AZP_CLAIM_NAME);
+            if (holder != null && !holder.equals(client.getValue())) {
+                throw new BadJOSEException("it was issued to another client");
+            }
+            return claims;
         } catch (KeySourceException e) {
             throw unreachable(metadata.getIssuer(), e);
         } catch (BadJOSEException | JOSEException e) {

@@ -11,33 +11,46 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The providers that this node has found, and the ID tokens that it has checked. */
 public final class Providers {
     private static final int MOST_REMEMBERED = 1000;
+    /** Strangers, or a provider that hangs, can tie up no more threads than this. */
+    private static final int MOST_CALLS = 32;
 
     private final Map<Registration, Provider> discovered = new ConcurrentHashMap<>();
-    /** Strangers, or a provider that hangs, can tie up no more threads than this. */
-    private final Semaphore calls = new Semaphore(32);
+    private final Semaphore calls = new Semaphore(MOST_CALLS);
+    /** A provider gets at most half, so that one which hangs shuts no other's people out. */
+    private final Map<Registration, Semaphore> callsByProvider = new ConcurrentHashMap<>();
     /** By the ID token's hash. People who have signed in need no permit, so strangers cannot crowd them out. */
     private final Map<String, Person> checked = new ConcurrentHashMap<>();
 
     public <T> T call(Registration registration, Function<Provider, T> work) {
-        if (!calls.tryAcquire()) {
+        Semaphore own = callsByProvider.computeIfAbsent(registration, _ -> new Semaphore(MOST_CALLS / 2));
+        return withPermit(own, () -> withPermit(calls, () -> work.apply(discover(registration))));
+    }
+
+    /** Not under the map's lock, where a provider that hangs would hold up the others. */
+    private Provider discover(Registration registration) {
+        Provider provider = discovered.get(registration);
+        if (provider == null) {
+            provider = new Provider(registration);
+            discovered.put(registration, provider);
+        }
+        return provider;
+    }
+
+    private static <T> T withPermit(Semaphore permits, Supplier<T> work) {
+        if (!permits.tryAcquire()) {
             throw new Refusal(429, "This node is busy with other sign-ons.");
         }
         try {
-            // Not under the map's lock, where a provider that hangs would hold up the others.
-            Provider provider = discovered.get(registration);
-            if (provider == null) {
-                provider = new Provider(registration);
-                discovered.put(registration, provider);
-            }
-            return work.apply(provider);
+            return work.get();
         } finally {
-            calls.release();
+            permits.release();
         }
     }
 
