@@ -55,7 +55,7 @@ public final class Payload {
     }
 
     /** Appends to a payload. */
-    static final class Builder {
+    public static final class Builder {
         /** Below this, a piece's objects cost more than a copy. */
         private static final int WORTH_SHARING_BYTES = 512;
 
@@ -65,11 +65,11 @@ public final class Payload {
         private int sharedBytes;
 
         /** For appending only. */
-        ByteWriter out() {
+        public ByteWriter out() {
             return own;
         }
 
-        void share(byte[] bytes, int offset, int length) {
+        public void share(byte[] bytes, int offset, int length) {
             if (length < WORTH_SHARING_BYTES) {
                 own.writeRaw(bytes, offset, length);
             } else {
@@ -83,7 +83,7 @@ public final class Payload {
             other.pieces.forEach(piece -> share(piece.bytes, piece.offset, piece.length));
         }
 
-        Payload build() {
+        public Payload build() {
             cutOwn();
             return new Payload(pieces, own.size() + sharedBytes);
         }

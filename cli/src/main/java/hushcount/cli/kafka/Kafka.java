@@ -52,16 +52,15 @@ public final class Kafka {
             throw mustBe(OFFSET_RESET, "earliest");
         }
         Map<String, Object> properties = merge(
-                Map.of("max.poll.records", "4096"),
+                Map.of("max.poll.records", "4096", "fetch.min.bytes", "524288", "receive.buffer.bytes", "-1"),
                 Map.of(
                         "enable.auto.commit", "false",
                         "isolation.level", "read_committed",
                         "allow.auto.create.topics", "false"));
         properties.put(OFFSET_RESET, "none");
-        if (group == null) {
-            // It reads partitions in turn, and a fetch that waits at the end of one holds up the next.
-            properties.putIfAbsent("fetch.max.wait.ms", "10");
-        }
+        // A fetch costs as much as hundreds of records, so it waits to fill. But a reader without a group reads partitions
+        // in turn, and a fetch that waits at the end of one holds up the next.
+        properties.putIfAbsent("fetch.max.wait.ms", group == null ? "10" : "50");
         properties.compute("group.id", (_, _) -> group);
         return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }

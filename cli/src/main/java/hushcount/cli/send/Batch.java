@@ -1,5 +1,6 @@
 package hushcount.cli.send;
 
+import org.jspecify.annotations.Nullable;
 import hushcount.client.EventBuffer;
 import hushcount.client.HushcountClient;
 import hushcount.wire.Verdict;
@@ -47,6 +48,7 @@ final class Batch {
     private final SortedMap<Integer, Refusals.Refused> refused = new TreeMap<>();
     private List<Kept> open = new ArrayList<>();
     private EventBuffer buffer;
+    private @Nullable List<String> matchedFields;
     private long keptBytes;
     private boolean bufferHasEvent;
     private boolean lostEvent;
@@ -61,8 +63,16 @@ final class Batch {
         Kept record = new Kept(open.size(), row);
         open.add(record);
         keptBytes += BYTES_PER_RECORD + record.text.length;
-        boolean outdated = row.dependsOnFields() && !row.fields().equals(fields());
+        boolean outdated = row.dependsOnFields() && !areBuffersFields(row.fields());
         put(record, outdated ? record.rereader.read(record.text, fields()) : row);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Rows share one list, which is compared only once.
+    private boolean areBuffersFields(List<String> rowFields) {
+        if (rowFields != matchedFields && rowFields.equals(fields())) {
+            matchedFields = rowFields;
+        }
+        return rowFields == matchedFields;
     }
 
     private void put(Kept record, Row row) {

@@ -35,16 +35,29 @@ final class RecordReader {
     private final List<String> fields;
     private final EventLayout layout;
     private final JsonEventParser parser;
+    private final Row reused;
 
     RecordReader(Rules rules, List<String> fields) {
         this.rules = rules;
         this.fields = fields;
         layout = rules.rows.layout(fields);
         parser = new JsonEventParser(layout);
+        reused = new Row(fields);
     }
 
-    /** A row that the next record does not overwrite; empty if this one is skipped. */
+    /** A row that the next record overwrites; empty if this one is skipped. */
     Optional<Row> read(String source, ConsumerRecord<byte[], byte[]> record) {
+        return readInto(reused, source, record);
+    }
+
+    /** The same, but the row stays as it is. */
+    Optional<Row> readToKeep(String source, ConsumerRecord<byte[], byte[]> record) {
+        Optional<Row> row = readInto(new Row(fields), source, record);
+        row.ifPresent(Row::copyColumns);
+        return row;
+    }
+
+    private Optional<Row> readInto(Row row, String source, ConsumerRecord<byte[], byte[]> record) {
         byte[] value = requireNonNullElse(record.value(), NO_VALUE);
         // A topic that is deleted and made again reuses its offsets, but not its timestamps.
         String id = rules.idsFromOffsets ? source + "/" + record.offset() + "@" + record.timestamp() : null;
@@ -63,9 +76,7 @@ final class RecordReader {
         if (event.isSkipped()) {
             return Optional.empty();
         }
-        Row row = new Row(fields);
         rules.rows.load(row, origin, event, () -> value);
-        row.copyColumns();
         return Optional.of(row);
     }
 }

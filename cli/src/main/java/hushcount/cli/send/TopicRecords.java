@@ -7,10 +7,12 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 
-/** Reads each poll's records on all cores, passes them on in order, and notices when the options do not fit them. */
+/** Reads each poll's records, passes them on in order, and notices when the options do not fit them. */
 final class TopicRecords {
     private static final int MOST_INVALID_AT_FIRST = 100;
     private static final int SKIPPED_WORTH_A_NOTE = 10_000;
+    /** Handing records to other cores doubles the processor time of reading them, so a reader that keeps up does not. */
+    private static final long LAG_WORTH_ALL_CORES = 100_000;
 
     private final RecordReader.Rules rules;
     private final boolean commits;
@@ -67,20 +69,36 @@ final class TopicRecords {
         return commits && !sawEvent && !rules.keepsRefused() && invalid >= MOST_INVALID_AT_FIRST;
     }
 
-    void pass(ConsumerRecords<byte[], byte[]> polled, Destination destination) throws IOException {
+    /** @param lag the records that are left to read after these */
+    void pass(ConsumerRecords<byte[], byte[]> polled, long lag, Destination destination) throws IOException {
         followFields();
         for (TopicPartition partition : polled.partitions()) {
             String source = sourceOf(partition);
-            List<Optional<Row>> rows = polled.records(partition).parallelStream()
-                    .map(record -> readers.get().read(source, record))
-                    .toList();
-            for (Optional<Row> row : rows) {
-                if (row.isPresent()) {
-                    add(row.get(), destination);
-                } else {
-                    skip(destination);
+            if (lag > LAG_WORTH_ALL_CORES) {
+                passOnAllCores(source, polled.records(partition), destination);
+            } else {
+                for (ConsumerRecord<byte[], byte[]> record : polled.records(partition)) {
+                    pass(readers.get().read(source, record), destination);
                 }
             }
+        }
+    }
+
+    private void passOnAllCores(String source, List<ConsumerRecord<byte[], byte[]>> records, Destination destination)
+            throws IOException {
+        List<Optional<Row>> rows = records.parallelStream()
+                .map(record -> readers.get().readToKeep(source, record))
+                .toList();
+        for (Optional<Row> row : rows) {
+            pass(row, destination);
+        }
+    }
+
+    private void pass(Optional<Row> row, Destination destination) throws IOException {
+        if (row.isPresent()) {
+            add(row.get(), destination);
+        } else {
+            skip(destination);
         }
     }
 

@@ -184,7 +184,7 @@ final class TopicSource implements Source {
             try {
                 try {
                     ConsumerRecords<byte[], byte[]> polled = poll(consumer);
-                    records.pass(polled, destination);
+                    records.pass(polled, lag, destination);
                     advance.accept(polled.nextOffsets());
                     return atEnd.getAsBoolean();
                 } catch (NoOffsetForPartitionException _) {

@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import hushcount.wire.Payload;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
@@ -137,9 +138,7 @@ final class Forwarder {
     private void send(String node, Line line, List<Waiting> due, long now) {
         long timeoutNanos =
                 due.stream().mapToLong(next -> next.deadlineNanos() - now).max().orElseThrow();
-        byte[] message = new Envelope(0, due.stream().map(Waiting::letter).toList())
-                .encode()
-                .toByteArray();
+        Payload message = new Envelope(0, due.stream().map(Waiting::letter).toList()).encode();
         var _ = peers.call(
                         Peers.Lane.REQUESTS, node, PeerMethod.FORWARDED_INGEST, message, Duration.ofNanos(timeoutNanos))
                 .thenAccept(answer -> Envelope.Answer.decode(answer)

@@ -293,12 +293,12 @@ public final class IngestService implements AutoCloseable {
     private final class PeerTransport implements Transport {
         @Override
         public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
-            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request.toByteArray(), timeout);
+            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request, timeout);
         }
 
         @Override
         public CompletableFuture<byte[]> relay(RouteTable.Node door, Payload envelope, Duration timeout) {
-            return peers.call(Peers.Lane.REQUESTS, door.id(), PeerMethod.ENVELOPE, envelope.toByteArray(), timeout);
+            return peers.call(Peers.Lane.REQUESTS, door.id(), PeerMethod.ENVELOPE, envelope, timeout);
         }
 
         @Override

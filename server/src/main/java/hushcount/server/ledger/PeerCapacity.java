@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -73,7 +75,7 @@ final class PeerCapacity {
         boolean anyUnfit = false;
         for (String node : placement.holders()) {
             Answer answer =
-                    node.equals(peers.self()) ? null : recentAnswer(node).orElse(null);
+                    node.equals(peers.self()) ? null : recentAnswer(node);
             if (answer != null && answer.fullShards().contains(shard)) {
                 return false;
             }
@@ -90,22 +92,29 @@ final class PeerCapacity {
      * shard's nodes if that is higher. So one slow node holds nobody up while the others answer. Never blocks.
      */
     double pressureOnMajority(int shard, Placement placement, double ownCounters) {
-        List<Backlogs.Pressures> members = placement.members().stream()
-                .flatMap(node -> node.equals(peers.self())
-                        ? Stream.of(new Backlogs.Pressures(Map.of(), ownCounters))
-                        : recentAnswer(node).map(Answer::pressures).stream())
-                .toList();
-        int fasterMembers = placement.members().size() / 2;
-        return Math.max(
-                leastAfter(fasterMembers, members.stream().mapToDouble(member -> member.of(shard))),
-                leastAfter(fasterMembers, members.stream().mapToDouble(Backlogs.Pressures::counters)));
+        List<String> members = placement.members();
+        double[] onShard = new double[members.size()];
+        double[] onCounters = new double[members.size()];
+        int known = 0;
+        for (String node : members) {
+            Answer answer = node.equals(peers.self()) ? null : recentAnswer(node);
+            if (answer != null) {
+                onShard[known] = answer.pressures().of(shard);
+                onCounters[known++] = answer.pressures().counters();
+            } else if (node.equals(peers.self())) {
+                onCounters[known++] = ownCounters;
+            }
+        }
+        int fasterMembers = members.size() / 2;
+        return Math.max(leastAfter(fasterMembers, onShard, known), leastAfter(fasterMembers, onCounters, known));
     }
 
-    private static double leastAfter(int skipped, DoubleStream pressures) {
-        return pressures.sorted().skip(skipped).findFirst().orElse(0);
+    private static double leastAfter(int skipped, double[] pressures, int known) {
+        Arrays.sort(pressures, 0, known);
+        return skipped < known ? pressures[skipped] : 0;
     }
 
-    private Optional<Answer> recentAnswer(String node) {
+    private @Nullable Answer recentAnswer(String node) {
         long now = clock.nanoTime();
         Long asked = askedAtNanos.get(node);
         Answer last = answers.get(node);
@@ -115,7 +124,8 @@ final class PeerCapacity {
             var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.ROOM, new byte[0], REFRESH)
                     .thenAccept(bytes -> answers.put(node, read(bytes)));
         }
-        return Optional.ofNullable(answers.get(node)).filter(answer -> now - answer.atNanos() < VALID.toNanos());
+        Answer answer = answers.get(node);
+        return answer != null && now - answer.atNanos() < VALID.toNanos() ? answer : null;
     }
 
     private Answer read(byte[] bytes) {

@@ -1,5 +1,6 @@
 package hushcount.server.peer;
 
+import hushcount.wire.Payload;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.PeerRules;
@@ -96,9 +97,14 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+        return call(lane, node, method, Payload.of(request), timeout);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Lane lane, String node, int method, Payload request, Duration timeout) {
         if (node.equals(self)) {
             // A look-up has milliseconds, and on a busy core each hand-over takes some.
-            return callSelf(method, request, timeout, lane == Lane.READS ? Runnable::run : LOCAL_CALLS);
+            return callSelf(method, request.toByteArray(), timeout, lane == Lane.READS ? Runnable::run : LOCAL_CALLS);
         }
         Route route = routes.get(node);
         if (route == null) {

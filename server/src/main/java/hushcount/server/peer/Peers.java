@@ -1,5 +1,6 @@
 package hushcount.server.peer;
 
+import hushcount.wire.Payload;
 import hushcount.rpc.RpcHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ public interface Peers {
 
     /** Never blocks. Fails if the node is unknown, unreachable, or silent for the time-out. */
     CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout);
+
+    /** The same for a request in pieces, which a network need not join. */
+    default CompletableFuture<byte[]> call(Lane lane, String node, int method, Payload request, Duration timeout) {
+        return call(lane, node, method, request.toByteArray(), timeout);
+    }
 
     /** Makes no further connection with a release that cannot run at that level of the cluster. */
     default void requireLevel(int level) {}

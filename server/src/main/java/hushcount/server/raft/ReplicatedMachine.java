@@ -11,7 +11,7 @@ import java.util.Optional;
  * votes meanwhile. It loads again after any failure, an exception from these methods included, so the machine may go back in time.
  */
 public interface ReplicatedMachine {
-    /** Applies a committed entry and returns the proposer's answer. Indexes rise, with gaps. May keep the array. */
+    /** Applies a committed entry and returns the proposer's answer. Indexes rise, with gaps. May keep the array, but must not change it: the log and its messages share it. */
     byte[] apply(long index, byte[] entry) throws IOException;
 
     /**

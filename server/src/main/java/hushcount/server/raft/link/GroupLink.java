@@ -1,5 +1,9 @@
 package hushcount.server.raft.link;
 
+import hushcount.server.raft.log.EntryBytes;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import hushcount.wire.Payload;
 import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -84,6 +88,15 @@ public record GroupLink(Peers peers, long groupId, Tuning tuning) {
             throw new UncheckedIOException(e);
         }
         return send(method, node, bytes).thenApply(reply -> parse(replyParser, reply, 0));
+    }
+
+    /** Sends entries from where they lie. */
+    public CompletableFuture<AppendEntriesReplyProto> append(String node, AppendEntriesRequestProto request) {
+        var payload = new Payload.Builder();
+        payload.out().writeRaw(withNumber(0), 0, HEADER_BYTES);
+        EntryBytes.share(request, payload);
+        return peers.call(Peers.Lane.REPLICATION, node, Method.APPEND.number, payload.build(), tuning.patience())
+                .thenApply(reply -> parse(AppendEntriesReplyProto.parser(), reply, 0));
     }
 
     /** Asks for a replica's standing, after it has moved to the given term if it was behind. Empty if it is silent. */
@@ -192,7 +205,6 @@ public record GroupLink(Peers peers, long groupId, Tuning tuning) {
 
     private CompletableFuture<byte[]> send(Method method, String node, byte[] request) {
         return switch (method) {
-            case APPEND -> peers.call(Peers.Lane.REPLICATION, node, method.number, request, tuning.patience());
             case VOTE, HEARTBEAT -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.patience());
             default -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.electionTimeout());
         };

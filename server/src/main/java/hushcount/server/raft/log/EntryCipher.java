@@ -49,30 +49,31 @@ final class EntryCipher {
         if (known == null || !entry.hasStateMachineLogEntry() || isEncrypted(entry)) {
             return entry;
         }
-        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        byte[] bytes = EntryBytes.of(entry);
         known.requireStorable(bytes);
         List<Part> parts = known.erasablePartsOf(bytes);
         if (parts.isEmpty()) {
             return entry;
         }
         var list = new ByteWriter().writeByte(VERSION);
+        ByteString data = UnsafeByteOperations.unsafeWrap(bytes);
         for (Part part : parts) {
             DayKey key = keys.toWrite(part.day()).orElse(null);
             if (key == null) {
-                blank(bytes, part);
+                data = replace(data, part, new byte[part.length()]);
                 continue;
             }
             long nonce = random.nextLong();
             byte[] check = new byte[CHECK_BYTES];
             LittleEndian.putInt(check, 0, Crc.of(bytes, part.offset(), part.length()));
-            apply(key, nonce, check, bytes, part);
+            data = replace(data, part, apply(key, nonce, check, bytes, part));
             list.writeVarint(part.day()).writeVarint(part.offset()).writeVarint(part.length());
             list.writeLong(nonce).writeRaw(check);
         }
         var stored = StateMachineEntryProto.newBuilder()
                 .setStateMachineData(UnsafeByteOperations.unsafeWrap(list.array(), 0, list.size()));
         return entry.toBuilder()
-                .setStateMachineLogEntry(withData(entry, bytes).setStateMachineEntry(stored))
+                .setStateMachineLogEntry(withData(entry, data).setStateMachineEntry(stored))
                 .build();
     }
 
@@ -95,14 +96,14 @@ final class EntryCipher {
                 blank(bytes, part);
                 continue;
             }
-            apply(key, nonce, check, bytes, part);
+            System.arraycopy(apply(key, nonce, check, bytes, part), 0, bytes, part.offset(), part.length());
             if (LittleEndian.getInt(check, 0) != Crc.of(bytes, part.offset(), part.length())) {
                 throw new DamagedFileException(
                         keys.fileOf(part.day()), "it is not the key of entry " + entry.getIndex());
             }
         }
         return entry.toBuilder()
-                .setStateMachineLogEntry(withData(entry, bytes).clearStateMachineEntry())
+                .setStateMachineLogEntry(withData(entry, UnsafeByteOperations.unsafeWrap(bytes)).clearStateMachineEntry())
                 .build();
     }
 
@@ -110,24 +111,33 @@ final class EntryCipher {
         return entry.getStateMachineLogEntry().hasStateMachineEntry();
     }
 
-    private static StateMachineLogEntryProto.Builder withData(LogEntryProto entry, byte[] bytes) {
-        return entry.getStateMachineLogEntry().toBuilder().setLogData(UnsafeByteOperations.unsafeWrap(bytes));
+    private static StateMachineLogEntryProto.Builder withData(LogEntryProto entry, ByteString data) {
+        return entry.getStateMachineLogEntry().toBuilder().setLogData(data);
+    }
+
+    /** Joins the pieces without copying them. */
+    private static ByteString replace(ByteString data, Part part, byte[] replacement) {
+        return data.substring(0, part.offset())
+                .concat(UnsafeByteOperations.unsafeWrap(replacement))
+                .concat(data.substring(part.offset() + part.length()));
     }
 
     private static void blank(byte[] bytes, Part part) {
         Arrays.fill(bytes, part.offset(), part.offset() + part.length(), (byte) 0);
     }
 
-    /** In place, by small pieces: the JDK uses the processor's AES instructions in full only once it has had many calls. */
-    private static void apply(DayKey key, long nonce, byte[] check, byte[] bytes, Part part) {
-        byte[] piece = Arrays.copyOf(check, Math.clamp(part.length(), CHECK_BYTES, PIECE_BYTES));
+    /**
+     * Turns the check in place, and returns what the part turns into. It works by small pieces: the JDK uses the processor's
+     * AES instructions in full only once it has had many calls.
+     */
+    private static byte[] apply(DayKey key, long nonce, byte[] check, byte[] bytes, Part part) {
+        byte[] turned = new byte[part.length()];
         try (DayKey.Stream cipher = key.stream(nonce, 0)) {
-            cipher.apply(piece, 0, CHECK_BYTES, check, 0);
-            for (int done = 0; done < part.length(); done += piece.length) {
-                int length = Math.min(piece.length, part.length() - done);
-                System.arraycopy(bytes, part.offset() + done, piece, 0, length);
-                cipher.apply(piece, 0, length, bytes, part.offset() + done);
+            cipher.apply(check.clone(), 0, CHECK_BYTES, check, 0);
+            for (int done = 0; done < turned.length; done += PIECE_BYTES) {
+                cipher.apply(bytes, part.offset() + done, Math.min(PIECE_BYTES, turned.length - done), turned, done);
             }
         }
+        return turned;
     }
 }

@@ -234,7 +234,7 @@ public final class EntryLog extends RaftLogBase {
                 if (held != null) {
                     synced.add(truncateImpl(entry.getIndex()));
                 }
-                synced.add(appendEntryImpl(entry, null));
+                synced.add(appendEntryImpl(EntryBytes.withOwnArray(entry), null));
             }
         }
         return synced;

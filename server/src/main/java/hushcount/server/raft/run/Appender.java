@@ -346,10 +346,11 @@ final class Appender extends LogAppenderBase {
             announcedCommit = commit;
         }
         long now = System.nanoTime();
-        var reply = parts.link().call(method, node, request.build(), AppendEntriesReplyProto.parser());
-        if (method == GroupLink.Method.HEARTBEAT) {
-            stalls.time(node, reply);
+        if (method == GroupLink.Method.APPEND) {
+            return new Call(lastIndex, now, parts.link().append(node, request.build()));
         }
+        var reply = parts.link().call(method, node, request.build(), AppendEntriesReplyProto.parser());
+        stalls.time(node, reply);
         return new Call(lastIndex, now, reply);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import hushcount.server.raft.log.EntryBytes;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.ReplicatedMachine;
@@ -241,7 +242,7 @@ public final class MachineDriver extends BaseStateMachine {
         LogEntryProto entry = Objects.requireNonNull(run.log().read(applied.index() + 1), "a committed entry");
         StateMachineLogEntryProto proposal = entry.getStateMachineLogEntry();
         byte[] answer = entry.hasStateMachineLogEntry()
-                ? machine.apply(entry.getIndex(), proposal.getLogData().toByteArray())
+                ? machine.apply(entry.getIndex(), EntryBytes.of(entry))
                 : new byte[0];
         applied = applied.after(entry);
         return () -> proposals.answer(proposal, answer);
