@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.wire.ByteWriter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -45,17 +46,16 @@ final class Results {
                 text = spelled.computeIfAbsent(kind, _ -> spell(verdicts, index));
             }
             lastKind = kind;
-            if (i > 0) {
-                reply.write(',');
-            }
-            reply.write(text);
+            int skippedComma = i == 0 ? 1 : 0;
+            reply.write(text, skippedComma, text.length - skippedComma);
         }
         reply.write("]}\n".getBytes(StandardCharsets.UTF_8));
     }
 
+    /** With a comma in front. */
     private static byte[] spell(Verdicts verdicts, int index) {
         Verdict verdict = verdicts.verdict(index);
         String minute = verdict.acknowledged() ? Minutes.format(verdicts.minute(index)) : null;
-        return Json.write(new Result(verdict.status(), minute, verdicts.reason(index)));
+        return new ByteWriter().writeByte(',').writeRaw(Json.write(new Result(verdict.status(), minute, verdicts.reason(index)))).toByteArray();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.ErasableEntries.Part;
 import hushcount.server.store.DamagedFileException;
