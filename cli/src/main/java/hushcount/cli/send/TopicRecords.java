@@ -1,5 +1,6 @@
 package hushcount.cli.send;
 
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.util.List;
