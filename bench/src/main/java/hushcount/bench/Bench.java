@@ -8,14 +8,15 @@ import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
+import hushcount.bench.day.DayBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.faults.UpgradeBenchmark;
-import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.fleet.RecoveryBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.ledger.JudgingOnceBenchmark;
 import hushcount.bench.ledger.OpeningBenchmark;
+import hushcount.bench.reads.ReadsBenchmark;
 import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             PeerBenchmark.class,
             QuestionsBenchmark.class,
             ControllerBenchmark.class,
+            ReadsBenchmark.class,
             RecoveryBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,

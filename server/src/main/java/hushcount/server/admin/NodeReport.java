@@ -24,6 +24,7 @@ public record NodeReport(
         boolean diskNearlyFull,
         boolean diskFailed,
         ClockOffset clock,
+        Machine machine,
         NodeMemory memory,
         Space room,
         List<String> backlogs,
@@ -32,6 +33,12 @@ public record NodeReport(
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters,
         @Nullable FailedAudit failedAudit) {
+    /** Its cores, and the size of its whole disk or quota. */
+    public record Machine(int processors, long diskBytes) {
+        /** One core and 32 GiB of disk. */
+        public static final Machine SMALL = new Machine(1, 32L << 30);
+    }
+
     /**
      * The copy of the controller.
      *
@@ -139,6 +146,7 @@ public record NodeReport(
                 diskNearlyFull,
                 diskFailed,
                 clock,
+                machine,
                 memory,
                 room,
                 backlogs,

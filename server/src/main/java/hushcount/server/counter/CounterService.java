@@ -10,9 +10,11 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.copy.Handover;
 import hushcount.server.counter.copy.PeerFiles;
+import hushcount.server.counter.copy.RemoteDays;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.serve.ClusterReader;
 import hushcount.server.counter.serve.ReadServer;
@@ -42,6 +44,7 @@ public final class CounterService implements AutoCloseable {
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
 
     private final ClusterView views;
+    private final Journal journal;
     private final Copies copies;
     private final Driver driver;
     private final Checkpointer checkpointer;
@@ -49,8 +52,10 @@ public final class CounterService implements AutoCloseable {
     private final ReadServer server;
     private final CounterReader reader;
     private final Backups backups;
+    private final RemoteDays remoteDays;
     private final Worker handing;
 
+    /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
     public CounterService(
             Environment env,
             Genesis genesis,
@@ -61,16 +66,19 @@ public final class CounterService implements AutoCloseable {
             FileCopier copier,
             DiskGuard disk,
             LocalFiles files,
+            int leastJournalBytes,
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        copies = new Copies(env, directory, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
+        journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
+        copies =
+                new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
-        checkpointer = new Checkpointer(env, copies, views, driver::wake);
-        maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);
-        server = new ReadServer(
-                env, peers, views, hasher, files, shard -> copies.get(shard).map(ShardCopy::store));
+        checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
+        remoteDays = new RemoteDays(env, views, disk, copies::get);
+        maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, remoteDays, driver::wake);
+        server = new ReadServer(env, peers, views, hasher, files, this::store, remoteDays);
         reader = new ClusterReader(env, genesis, peers);
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         Handover handover = new Handover(directory.resolve("handover"), peerFiles, backups);
@@ -133,6 +141,15 @@ public final class CounterService implements AutoCloseable {
         return copies.all().stream().anyMatch(ShardCopy::isLoading);
     }
 
+    public RemoteDays remoteDays() {
+        return remoteDays;
+    }
+
+    /** Empty unless this node holds the shard. */
+    public Optional<ShardStore> store(int shard) {
+        return copies.get(shard).map(ShardCopy::store);
+    }
+
     public Backups backups() {
         return backups;
     }
@@ -168,8 +185,10 @@ public final class CounterService implements AutoCloseable {
         checkpointer.close();
         maintenance.close();
         handing.close();
+        remoteDays.close();
         server.close();
         copies.close();
+        journal.close();
     }
 
     private Duration handOver(Handover handover) throws IOException {

@@ -6,8 +6,9 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.Heirs.Warmth;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DayKeys;
+import hushcount.server.store.HeapShares;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.ClusterView;
-import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Worker;
 import java.io.IOException;
@@ -15,8 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's {@link LedgerMachine}s share: threads, the memory for open slots, and the upkeep of their files. */
 final class MachineUpkeep implements AutoCloseable {
@@ -41,6 +45,7 @@ final class MachineUpkeep implements AutoCloseable {
     /** What was erased while no copy was open, as before the first view. Copies that open later are told. */
     private int firstDayWithoutCopies;
 
+    private volatile @Nullable Thread upkeepThread;
     private int sweptDay;
     private long sweptNanos;
 
@@ -77,8 +82,12 @@ final class MachineUpkeep implements AutoCloseable {
         upkeep.wake();
     }
 
-    /** Slots may take what they hold and the node's room, so they give way long before the node is short of memory. */
-    void divideMemory(NodeMemory memory, Predicate<Copy> isHeir, boolean isAtEase) {
+    /**
+     * @param isHeir whether a follower is about to lead
+     * @param isSuccessor whether it would lead if the leader failed. No other follower is kept warm, since that costs processor time.
+     */
+    void divideMemory(long budgetBytes, Predicate<Copy> isHeir, Predicate<Copy> isSuccessor, boolean isAtEase) {
+        rankUpkeep();
         boolean hasTime = isAtEase
                 && copies.stream()
                         .noneMatch(copy -> copy.backlog().pressure() > URGENT_PRESSURE
@@ -86,17 +95,25 @@ final class MachineUpkeep implements AutoCloseable {
                                         && copy.machine.warmth() == Warmth.WARMING));
         List<LedgerMachine> machines = new ArrayList<>();
         List<SlotMemory.Claim> claims = new ArrayList<>();
-        long budgetBytes = memory.roomBytes();
-        for (Copy copy : copies) {
+
+        // If the leaders do not all fit, those that only stand in for another node are the ones to take turns.
+        for (Copy copy : copies.stream()
+                .sorted(Comparator.comparing(isHeir.negate()::test))
+                .toList()) {
             LedgerMachine machine = copy.machine;
             machines.add(machine);
-            claims.add(new SlotMemory.Claim(rankOf(copy, isHeir.test(copy), hasTime), machine.neededBytes()));
-            budgetBytes += machine.slotBytes();
+            claims.add(new SlotMemory.Claim(
+                    rankOf(copy, isHeir.test(copy), isSuccessor.test(copy), hasTime), machine.neededBytes()));
         }
-        long[] allowances = SlotMemory.divide(budgetBytes, claims);
+        long[] allowances = SlotMemory.divide(budgetBytes, new MemoryShares(env.memoryBytes()).lentToLeaders(), claims);
         for (int at = 0; at < allowances.length; at++) {
             machines.get(at).allow(allowances[at]);
         }
+    }
+
+    boolean hasTooMuchUnwritten() {
+        return copies.stream().mapToLong(copy -> copy.machine.unwrittenBytes()).sum()
+                > new HeapShares(env.maxHeapBytes()).unwrittenEffects();
     }
 
     /** Close the machines first. */
@@ -106,7 +123,16 @@ final class MachineUpkeep implements AutoCloseable {
         threads.close();
     }
 
-    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean hasTime) {
+    /**
+     * On a saturated core the upkeep gets next to no time unless it ranks with the verdicts. Another thread must raise it too, since
+     * one checkpoint can then last for minutes.
+     */
+    private void rankUpkeep() {
+        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
+        Optional.ofNullable(upkeepThread).ifPresent((isBehind ? Urgency.VERDICT : Urgency.BULK)::giveTo);
+    }
+
+    private static SlotMemory.Rank rankOf(Copy copy, boolean isHeir, boolean isSuccessor, boolean hasTime) {
         if (copy.replica.isLeader()) {
             return SlotMemory.Rank.LEADER;
         }
@@ -114,7 +140,7 @@ final class MachineUpkeep implements AutoCloseable {
         if (isHeir) {
             return hasAllowance ? SlotMemory.Rank.WARM_HEIR : SlotMemory.Rank.HEIR;
         }
-        if (!hasTime && 2 * copy.machine.slotBytes() < copy.machine.neededBytes()) {
+        if (!isSuccessor || (!hasTime && 2 * copy.machine.slotBytes() < copy.machine.neededBytes())) {
             return SlotMemory.Rank.PUT_OFF;
         }
         return hasAllowance ? SlotMemory.Rank.WARM : SlotMemory.Rank.COLD;
@@ -143,9 +169,8 @@ final class MachineUpkeep implements AutoCloseable {
 
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */
     private Duration tendFiles() throws IOException {
-        // On a saturated core it otherwise gets too small a share, and the debt would make a takeover slow.
-        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
-        (isBehind ? Urgency.VERDICT : Urgency.BULK).adopt();
+        upkeepThread = Thread.currentThread();
+        rankUpkeep();
         boolean mayBeMore = false;
         IOException failure = null;
         for (Copy copy : copies) {

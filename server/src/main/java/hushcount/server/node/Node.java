@@ -2,6 +2,10 @@ package hushcount.server.node;
 
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.server.bucket.Bucket;
+import hushcount.server.bucket.S3Bucket;
+import hushcount.server.bucket.StoreCredentials;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.http.HttpApi;
 import hushcount.server.http.Lanes;
 import hushcount.server.identity.NodeAddress;
@@ -11,6 +15,7 @@ import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.host.RatisHost;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.store.SystemCalls;
 import hushcount.server.tls.NodeCredentials;
@@ -25,7 +30,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +46,8 @@ public final class Node implements AutoCloseable {
 
     private final Running running = new Running();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+
+    private BooleanSupplier removedEarlier = () -> false;
 
     private Node() {}
 
@@ -70,6 +80,10 @@ public final class Node implements AutoCloseable {
                 (caller, request) -> caller.equals(self.id())
                         ? CompletableFuture.supplyAsync(() -> install(request, directory), Environment.SYSTEM::spawn)
                         : CompletableFuture.failedFuture(new IOException("it takes a certificate of " + self.id())));
+        peers.register(
+                PeerMethod.JOIN_SECRET_IN_USE,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> Json.write(certificates.joinSecretValidFrom()), Environment.SYSTEM::spawn));
         Lanes lanes = new Lanes();
         Services services = running.keep(new Services(
                 Environment.SYSTEM,
@@ -82,6 +96,8 @@ public final class Node implements AutoCloseable {
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
                 LedgerLimits.DEFAULT,
+                buckets(directory),
+                Journal.USUAL_LEAST_BYTES,
                 metrics));
         certificates.fallBackOn(() -> Instant.ofEpochMilli(
                 services.link.realTime(Environment.SYSTEM).earliestOr(Environment.SYSTEM.currentTimeMillis())));
@@ -107,6 +123,8 @@ public final class Node implements AutoCloseable {
         running.keep(services::resign);
         running.keep(new Worker(Environment.SYSTEM, "data-watch", () -> watch(directory.data())))
                 .start();
+        removedEarlier = () ->
+                services.link.current() == null && services.rosters.current().hasRemoved(self.id());
         var _ = services.rosters.stopped().thenAccept(failure::complete);
         LOG.info(
                 "Node {} of cluster {} runs hushcount {} on port {}",
@@ -114,6 +132,14 @@ public final class Node implements AutoCloseable {
                 config.genesis().clusterId(),
                 Program.VERSION,
                 self.port());
+    }
+
+    /** The store's client is loaded at its first use, so that it costs a start nothing. */
+    private static Bucket.Opener buckets(NodeDirectory directory) {
+        Map<StoreAddress, Bucket> opened = new ConcurrentHashMap<>();
+        return address -> opened.computeIfAbsent(
+                address,
+                _ -> new S3Bucket(address, new StoreCredentials(System::getenv, directory.storeCredentials())));
     }
 
     private static byte[] install(byte[] credentials, NodeDirectory directory) {
@@ -136,6 +162,15 @@ public final class Node implements AutoCloseable {
     /** Returns only if the node must stop, with the reason. */
     public String awaitFailure() {
         return failure.join();
+    }
+
+    public void fail(String reason) {
+        failure.complete(reason);
+    }
+
+    /** Whether it has learned that it left the cluster before this start. */
+    public boolean wasRemovedEarlier() {
+        return removedEarlier.getAsBoolean();
     }
 
     @Override

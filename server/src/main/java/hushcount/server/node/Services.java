@@ -4,6 +4,9 @@ import hushcount.env.Environment;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
+import hushcount.server.backup.continuous.ContinuousBackup;
+import hushcount.server.backup.continuous.ReleaseMarks;
+import hushcount.server.bucket.Bucket;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.ControllerService;
 import hushcount.server.control.Founding;
@@ -60,6 +63,7 @@ public final class Services implements AutoCloseable {
     private final String self;
     private final RaftHost raft;
     private final SampledClock wallClock;
+    private final int processors;
     private final DiskProbe diskProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
@@ -90,6 +94,8 @@ public final class Services implements AutoCloseable {
             Raft replicas,
             HeapLender heap,
             LedgerLimits limits,
+            Bucket.Opener buckets,
+            int leastJournalBytes,
             PrometheusRegistry metrics)
             throws IOException {
         Genesis genesis = config.genesis();
@@ -98,6 +104,7 @@ public final class Services implements AutoCloseable {
         folder = new FolderLevel(data, config, peers::requireLevel);
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
+        processors = env.processors();
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
@@ -123,7 +130,17 @@ public final class Services implements AutoCloseable {
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));
             counter = running.keep(new CounterService(
-                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, disk, files, metrics));
+                    env,
+                    genesis,
+                    data.resolve("counter"),
+                    link,
+                    anyCell,
+                    ledger.feed(),
+                    copier,
+                    disk,
+                    files,
+                    leastJournalBytes,
+                    metrics));
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
@@ -139,7 +156,8 @@ public final class Services implements AutoCloseable {
                     new SurvivorCheck(env, peers, link, raft, ledger, counter),
                     counter.reader(),
                     new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
-                    files));
+                    files,
+                    new ReleaseMarks(env, genesis, buckets)));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,
@@ -162,7 +180,19 @@ public final class Services implements AutoCloseable {
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
-            backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
+            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue);
+            ContinuousBackup continuous = running.keep(new ContinuousBackup(
+                    env,
+                    genesis,
+                    data.resolve("store-upload"),
+                    anyCell,
+                    link,
+                    controller::leads,
+                    counter,
+                    backups,
+                    buckets,
+                    metrics));
+            controller.addToStatus(continuous::addTo);
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;
@@ -183,6 +213,7 @@ public final class Services implements AutoCloseable {
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
                 clockOffset(),
+                new NodeReport.Machine(processors, disk.totalBytes()),
                 ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),

@@ -10,6 +10,7 @@ import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.journal.Journal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Genesis.HashKey;
@@ -61,6 +62,9 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     final MemoryNetwork network = new MemoryNetwork();
     final Set<String> withinReserve = ConcurrentHashMap.newKeySet();
 
+    /** For the nodes that start from now on. */
+    int leastJournalBytes = Journal.USUAL_LEAST_BYTES;
+
     private final Path root;
     private final Random random;
     private final Map<Integer, Reference> references = new TreeMap<>();
@@ -109,6 +113,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 copier,
                 new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
+                leastJournalBytes,
                 new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }

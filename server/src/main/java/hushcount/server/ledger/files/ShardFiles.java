@@ -86,14 +86,13 @@ public final class ShardFiles implements AutoCloseable {
 
     /** Copies the effects, which must be committed and of this shard's listeners. Those of an erased day are dropped. */
     public synchronized void append(int day, Calibration calibration, Effects committed) {
-        if (day < firstKeptDay || committed.count() == 0) {
+        if (day < firstKeptDay || committed.length() == 0) {
             return;
         }
         days.computeIfAbsent(
                         day,
                         _ -> new StoredDay(
-                                DayFolder.planned(folder, day, random, traffic),
-                                DayLayout.empty(calibration, committed.size(), range)))
+                                DayFolder.planned(folder, day, random, traffic), DayLayout.empty(calibration, range)))
                 .append(calibration, committed);
     }
 
@@ -143,7 +142,7 @@ public final class ShardFiles implements AutoCloseable {
         try {
             List<StoredDay> present = presentDays();
             for (StoredDay day : present) {
-                if (deleteGarbage(day) || writeDueRun(day)) {
+                if (deleteGarbage(day) || writeDueRun(day, false)) {
                     return true;
                 }
             }
@@ -155,6 +154,13 @@ public final class ShardFiles implements AutoCloseable {
             return false;
         } finally {
             upkeep.unlock();
+        }
+    }
+
+    /** Writes the pending effects as runs, however short, which frees their heap. */
+    public void writePending() throws IOException {
+        for (StoredDay day : presentDays()) {
+            writeDueRun(day, true);
         }
     }
 
@@ -285,9 +291,9 @@ public final class ShardFiles implements AutoCloseable {
         return layout;
     }
 
-    private boolean writeDueRun(StoredDay day) throws IOException {
+    private boolean writeDueRun(StoredDay day, boolean evenIfShort) throws IOException {
         synchronized (this) {
-            if (day.pendingBytes() < day.layout().runBytes(limits)) {
+            if (!evenIfShort && day.pendingBytes() < day.layout().runBytes(limits)) {
                 return false;
             }
         }
@@ -295,7 +301,7 @@ public final class ShardFiles implements AutoCloseable {
         try {
             DayView view;
             synchronized (this) {
-                if (day.pendingBytes() == 0 || day.folder().day() < firstKeptDay) {
+                if (closed || day.pendingBytes() == 0 || day.folder().day() < firstKeptDay) {
                     return true;
                 }
                 day.closePieces();

@@ -2,10 +2,12 @@ package hushcount.server.raft.log;
 
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 
+import hushcount.env.Environment;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryIndex.Slot;
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.HeapShares;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -34,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryLog extends RaftLogBase {
     private static final RaftLogMetrics NO_METRICS = _ -> {};
+    private static final long MOST_CACHED_BYTES = 16 << 20;
+
+    /** Of the whole process, since they share its heap. */
+    private static final AtomicInteger OPEN_LOGS = new AtomicInteger();
 
     private final RaftServer.Division division;
     private final ReplicaFiles replicaFiles;
@@ -54,10 +61,11 @@ public final class EntryLog extends RaftLogBase {
         super(division.getMemberId(), () -> files.snapshotLabel().position().getIndex(), properties);
         this.division = division;
         this.replicaFiles = files;
+        OPEN_LOGS.incrementAndGet();
         this.index = new EntryIndex(getSnapshotIndex());
         this.disk = new DiskQueue(files.log(), tuning, pool, health, () -> {
             synced.run();
-            index.evictBefore(firstNeeded());
+            index.evictBefore(firstNeeded(), mostCachedBytes());
         });
     }
 
@@ -69,7 +77,7 @@ public final class EntryLog extends RaftLogBase {
                     Slot slot = index.add(entry, place.length());
                     slot.place = place;
                     synced(slot);
-                    index.evictBefore(Long.MAX_VALUE);
+                    index.evictBefore(Long.MAX_VALUE, 0);
                     reader.accept(entry);
                 });
             }
@@ -309,6 +317,9 @@ public final class EntryLog extends RaftLogBase {
     /** Returns once the files will not be touched again. */
     public void releaseFiles() throws IOException {
         synchronized (voteLock) {
+            if (!released) {
+                OPEN_LOGS.decrementAndGet();
+            }
             released = true;
         }
         disk.close();
@@ -334,6 +345,11 @@ public final class EntryLog extends RaftLogBase {
     private void synced(Slot slot) {
         index.noteSynced(slot);
         slot.synced.complete(slot.header.getIndex());
+    }
+
+    private static long mostCachedBytes() {
+        long ofAllLogs = new HeapShares(Environment.SYSTEM.maxHeapBytes()).cachedEntries();
+        return Math.min(MOST_CACHED_BYTES, ofAllLogs / Math.max(1, OPEN_LOGS.get()));
     }
 
     /** The first entry that the machine or a follower still waits for. */
