@@ -68,6 +68,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |
 | | [hot-path.md](hot-path.md) | What tuning gained, and the target that it missed |
+| | [transport.md](transport.md) | What a Raft group costs, and sharing threads, packets and beats between groups |
 | Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
 | | [fault-checker.md](fault-checker.md) | Judging the promises from outside, and planted bugs |
 | | [late-first-tries.md](late-first-tries.md) | A refused event that was counted, and the fence that makes refusals final |
