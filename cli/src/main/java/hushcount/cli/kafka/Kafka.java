@@ -58,7 +58,8 @@ public final class Kafka {
                         "isolation.level", "read_committed",
                         "allow.auto.create.topics", "false"));
         properties.put(OFFSET_RESET, "none");
-        // A fetch costs as much as hundreds of records, so it waits to fill. But a reader without a group reads partitions
+        // A fetch costs as much as hundreds of records, so it waits to fill. But a reader without a group reads
+        // partitions
         // in turn, and a fetch that waits at the end of one holds up the next.
         properties.putIfAbsent("fetch.max.wait.ms", group == null ? "10" : "50");
         properties.compute("group.id", (_, _) -> group);

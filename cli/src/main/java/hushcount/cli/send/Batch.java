@@ -1,6 +1,5 @@
 package hushcount.cli.send;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.client.EventBuffer;
 import hushcount.client.HushcountClient;
 import hushcount.wire.Verdict;
@@ -10,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records that are sent together. Each keeps its text until it has a verdict, since the cluster may come to need other

@@ -1,10 +1,10 @@
 package hushcount.cli.send;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 

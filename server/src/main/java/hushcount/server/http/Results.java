@@ -1,9 +1,9 @@
 package hushcount.server.http;
 
-import hushcount.wire.ByteWriter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
@@ -56,6 +56,9 @@ final class Results {
     private static byte[] spell(Verdicts verdicts, int index) {
         Verdict verdict = verdicts.verdict(index);
         String minute = verdict.acknowledged() ? Minutes.format(verdicts.minute(index)) : null;
-        return new ByteWriter().writeByte(',').writeRaw(Json.write(new Result(verdict.status(), minute, verdicts.reason(index)))).toByteArray();
+        return new ByteWriter()
+                .writeByte(',')
+                .writeRaw(Json.write(new Result(verdict.status(), minute, verdicts.reason(index))))
+                .toByteArray();
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import hushcount.wire.Payload;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
@@ -9,6 +8,7 @@ import hushcount.server.peer.Peers;
 import hushcount.wire.Envelope;
 import hushcount.wire.Envelope.Letter;
 import hushcount.wire.Envelope.Reply;
+import hushcount.wire.Payload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

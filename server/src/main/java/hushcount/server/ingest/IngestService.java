@@ -102,7 +102,8 @@ public final class IngestService implements AutoCloseable {
                 env, genesis, peers, directory.data().resolve("ingest"), directory.startMark(), views);
         bookmarks = new Bookmarks(
                 env, peers, () -> view().topology().roster(), directory.data().resolve("ingest/bookmarks"));
-        events = Counter.builder().withoutExemplars()
+        events = Counter.builder()
+                .withoutExemplars()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
                 .labelNames("protocol", "status")

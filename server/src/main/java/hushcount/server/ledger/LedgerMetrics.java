@@ -13,7 +13,8 @@ final class LedgerMetrics {
     private final Counter parts;
 
     LedgerMetrics(PrometheusRegistry registry, Collection<Copy> copies) {
-        parts = Counter.builder().withoutExemplars()
+        parts = Counter.builder()
+                .withoutExemplars()
                 .name("hushcount_ledger_batches_total")
                 .help("Producers' batches that reached this node, by outcome")
                 .labelNames("outcome")

@@ -1,7 +1,5 @@
 package hushcount.server.ledger;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -9,18 +7,17 @@ import hushcount.server.view.Placement;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class PeerCapacity {
@@ -74,8 +71,7 @@ final class PeerCapacity {
         int fit = 1;
         boolean anyUnfit = false;
         for (String node : placement.holders()) {
-            Answer answer =
-                    node.equals(peers.self()) ? null : recentAnswer(node);
+            Answer answer = node.equals(peers.self()) ? null : recentAnswer(node);
             if (answer != null && answer.fullShards().contains(shard)) {
                 return false;
             }

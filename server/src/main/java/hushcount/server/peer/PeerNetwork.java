@@ -1,6 +1,5 @@
 package hushcount.server.peer;
 
-import hushcount.wire.Payload;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.rpc.PeerRules;
@@ -11,6 +10,7 @@ import hushcount.rpc.RpcServer;
 import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.DelegateAuthority;
+import hushcount.wire.Payload;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;

@@ -1,7 +1,7 @@
 package hushcount.server.peer;
 
-import hushcount.wire.Payload;
 import hushcount.rpc.RpcHandler;
+import hushcount.wire.Payload;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -91,7 +91,10 @@ class ObjectStoreIT {
             drill.playMinute();
             awaitBackup(drill);
             // The day must not leave the nodes until this has been sent again.
-            store.bucket.delete(store.names("counts/").stream().filter(name -> name.contains("/archives/")).findFirst().orElseThrow());
+            store.bucket.delete(store.names("counts/").stream()
+                    .filter(name -> name.contains("/archives/"))
+                    .findFirst()
+                    .orElseThrow());
             drill.publishUntil(MIDNIGHT.plus(ofDays(1)));
             drill.playUntil("the first day has left", _ -> archivesOfFirstDay(drill) == 0);
             apply(drill, "").failsWith("Only the object store has");

@@ -90,15 +90,13 @@ final class StoredDay {
     boolean isWhole(Checkpoint closed) throws IOException {
         Map<Integer, StoredFile> files = soundFilesOf(closed);
         Map<String, Long> sizes = bucket.list(folderOf(name()) + StoredFile.ARCHIVES);
-        return files.size() == day.counterShards()
-                && files.values().stream()
-                        .allMatch(file -> isListed(file, sizes));
+        return files.size() == day.counterShards() && files.values().stream().allMatch(file -> isListed(file, sizes));
     }
 
     private boolean isListed(StoredFile file, Map<String, Long> sizes) {
         return file.pieces().stream()
-                        .allMatch(piece -> sizes.getOrDefault(nameOf(piece), 0L)
-                                == AuthenticatedStream.sealedBytes(piece.bytes()));
+                .allMatch(piece ->
+                        sizes.getOrDefault(nameOf(piece), 0L) == AuthenticatedStream.sealedBytes(piece.bytes()));
     }
 
     /** None if the index is missing or damaged. */

@@ -34,7 +34,8 @@ record RaftMetrics(Counter proposedBytes, Counter snapshotsWritten, Counter snap
     }
 
     private static Counter counter(PrometheusRegistry registry, String name, String help) {
-        return Counter.builder().withoutExemplars()
+        return Counter.builder()
+                .withoutExemplars()
                 .name("hushcount_raft_" + name + "_total")
                 .help(help)
                 .withoutExemplars()

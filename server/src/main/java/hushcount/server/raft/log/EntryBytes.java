@@ -1,6 +1,8 @@
 package hushcount.server.raft.log;
 
 import hushcount.wire.Payload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -10,8 +12,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /**
  * Keeps a proposed entry's bytes out of Protocol Buffers' copies. One array serves a replica's log, its machine and its
@@ -39,7 +39,8 @@ public final class EntryBytes {
         if (!entry.hasStateMachineLogEntry()) {
             return entry;
         }
-        var proposal = entry.getStateMachineLogEntry().toBuilder().setLogData(UnsafeByteOperations.unsafeWrap(of(entry)));
+        var proposal =
+                entry.getStateMachineLogEntry().toBuilder().setLogData(UnsafeByteOperations.unsafeWrap(of(entry)));
         return entry.toBuilder().setStateMachineLogEntry(proposal).build();
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.raft.log;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import hushcount.server.raft.ErasableEntries;
 import hushcount.server.raft.ErasableEntries.Part;
 import hushcount.server.store.DamagedFileException;
@@ -17,6 +16,7 @@ import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +104,8 @@ final class EntryCipher {
             }
         }
         return entry.toBuilder()
-                .setStateMachineLogEntry(withData(entry, UnsafeByteOperations.unsafeWrap(bytes)).clearStateMachineEntry())
+                .setStateMachineLogEntry(
+                        withData(entry, UnsafeByteOperations.unsafeWrap(bytes)).clearStateMachineEntry())
                 .build();
     }
 

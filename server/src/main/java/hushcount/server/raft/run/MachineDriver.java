@@ -1,9 +1,9 @@
 package hushcount.server.raft.run;
 
-import hushcount.server.raft.log.EntryBytes;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.raft.log.EntryBytes;
 import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.log.SnapshotLabel;
 import hushcount.server.raft.standing.ReplicaStanding;
@@ -241,9 +241,8 @@ public final class MachineDriver extends BaseStateMachine {
         health.check();
         LogEntryProto entry = Objects.requireNonNull(run.log().read(applied.index() + 1), "a committed entry");
         StateMachineLogEntryProto proposal = entry.getStateMachineLogEntry();
-        byte[] answer = entry.hasStateMachineLogEntry()
-                ? machine.apply(entry.getIndex(), EntryBytes.of(entry))
-                : new byte[0];
+        byte[] answer =
+                entry.hasStateMachineLogEntry() ? machine.apply(entry.getIndex(), EntryBytes.of(entry)) : new byte[0];
         applied = applied.after(entry);
         return () -> proposals.answer(proposal, answer);
     }

@@ -31,13 +31,15 @@ class EntryBytesTest {
 
         EntryBytes.share(request.build(), payload);
 
-        assertThat(AppendEntriesRequestProto.parseFrom(payload.build().toByteArray())).isEqualTo(request.build());
+        assertThat(AppendEntriesRequestProto.parseFrom(payload.build().toByteArray()))
+                .isEqualTo(request.build());
     }
 
     @Test
     void onlyBytesWithoutAnArrayOfTheirOwnAreCopiedAndOnlyOnce() {
         byte[] array = {1, 2, 3};
-        assertThat(EntryBytes.of(proposed(UnsafeByteOperations.unsafeWrap(array)))).isSameAs(array);
+        assertThat(EntryBytes.of(proposed(UnsafeByteOperations.unsafeWrap(array))))
+                .isSameAs(array);
 
         LogEntryProto received = EntryBytes.withOwnArray(proposed(UnsafeByteOperations.unsafeWrap(array, 1, 2)));
         assertThat(EntryBytes.of(received)).containsExactly(2, 3).isSameAs(EntryBytes.of(received));
@@ -47,7 +49,8 @@ class EntryBytesTest {
         return LogEntryProto.newBuilder()
                 .setTerm(7)
                 .setIndex(data.size())
-                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setCallId(9).setLogData(data))
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setCallId(9).setLogData(data))
                 .build();
     }
 }
