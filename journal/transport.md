@@ -72,6 +72,9 @@ A C program tried other ways in turn, with 32 KiB entries on ext4 without a jour
 **One sync for all of a node's groups** needs one log for the node. Each replica's folder now stands alone: it is checked, erased, set aside and recognized as an old copy by itself.
 Syncs are 10% of a node with six leads, and 4% with one. That did not seem worth reopening all of those proofs. It would matter on a disk that is short of operations a second.
 
+**An entry on every second beat,** with eight leads a node and 16 producers, took 15% less CPU time. The median acknowledgement rose from 0.2 to 0.6 s.
+That was one pair of runs on a crowded machine.
+
 **One heartbeat message for all groups** would make each group's answer wait for the slowest one's lock. Sharing a packet gains most of the same and changes no protocol.
 
 **Options of the JVM** gained nothing. Each ran three times beside the usual options, with heavy listeners:
