@@ -1,6 +1,5 @@
 package hushcount.server.control.state;
 
-import hushcount.formats.Json;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
@@ -11,10 +10,6 @@ import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +17,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,23 +119,13 @@ public record ViewPatch(
                 now.progress());
     }
 
-    /** Every node is sent the same bytes, and a whole view shrinks to under a fifth. */
+    /** Every node is sent the same bytes. */
     public byte[] pack() {
-        ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (DeflaterOutputStream out = new DeflaterOutputStream(packed)) {
-            out.write(Json.write(this));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return packed.toByteArray();
+        return PatchCodec.pack(this);
     }
 
     public static ViewPatch unpack(byte[] packed) {
-        try (InflaterInputStream in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
-            return Json.read(in.readAllBytes(), ViewPatch.class);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return PatchCodec.unpack(packed);
     }
 
     /**
