@@ -66,8 +66,8 @@ public final class ContinuousBackup implements AutoCloseable {
         this.buckets = buckets;
         marks = new ReleaseMarks(env, genesis, buckets);
         uploader = new ShardUploader(env, peers, controller, buckets, counter::store);
-        openDay = new DayUpload(env, peers, backups.cipher());
-        closedDays = new ClosedDays(new DayUpload(env, peers, backups.cipher()), controller);
+        openDay = new DayUpload(env, peers, backups);
+        closedDays = new ClosedDays(new DayUpload(env, peers, backups), controller);
         controllerFiles = new ControllerFiles(backups, controller, scratch);
         counter.remoteDays().takeFrom((store, day, shard) -> new StoredDay(buckets.open(store), day).find(shard));
         GaugeWithCallback.builder()
