@@ -73,6 +73,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [transport.md](transport.md) | What a Raft group costs, and sharing threads, packets and beats between groups |
 | Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
 | | [fault-checker.md](fault-checker.md) | Judging the promises from outside, and planted bugs |
+| | [promises.md](promises.md) | What the brief and the manual promise, what checks each promise, and what nothing checks |
 | | [late-first-tries.md](late-first-tries.md) | A refused event that was counted, and the fence that makes refusals final |
 | | [placing-leads.md](placing-leads.md) | Copies by disk, leads by memory and load, and waiting for a silent zone |
 | | [sizing.md](sizing.md) | What `plan` and self-set caps take a listener to need |
