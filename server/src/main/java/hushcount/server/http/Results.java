@@ -3,6 +3,7 @@ package hushcount.server.http;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
@@ -45,17 +46,19 @@ final class Results {
                 text = spelled.computeIfAbsent(kind, _ -> spell(verdicts, index));
             }
             lastKind = kind;
-            if (i > 0) {
-                reply.write(',');
-            }
-            reply.write(text);
+            int skippedComma = i == 0 ? 1 : 0;
+            reply.write(text, skippedComma, text.length - skippedComma);
         }
         reply.write("]}\n".getBytes(StandardCharsets.UTF_8));
     }
 
+    /** With a comma in front. */
     private static byte[] spell(Verdicts verdicts, int index) {
         Verdict verdict = verdicts.verdict(index);
         String minute = verdict.acknowledged() ? Minutes.format(verdicts.minute(index)) : null;
-        return Json.write(new Result(verdict.status(), minute, verdicts.reason(index)));
+        return new ByteWriter()
+                .writeByte(',')
+                .writeRaw(Json.write(new Result(verdict.status(), minute, verdicts.reason(index))))
+                .toByteArray();
     }
 }

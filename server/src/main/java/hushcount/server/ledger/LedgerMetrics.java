@@ -14,6 +14,7 @@ final class LedgerMetrics {
 
     LedgerMetrics(PrometheusRegistry registry, Collection<Copy> copies) {
         parts = Counter.builder()
+                .withoutExemplars()
                 .name("hushcount_ledger_batches_total")
                 .help("Producers' batches that reached this node, by outcome")
                 .labelNames("outcome")

@@ -10,6 +10,7 @@ import hushcount.rpc.RpcServer;
 import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.DelegateAuthority;
+import hushcount.wire.Payload;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
@@ -101,9 +102,14 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+        return call(lane, node, method, Payload.of(request), timeout);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Lane lane, String node, int method, Payload request, Duration timeout) {
         if (node.equals(self)) {
             // A look-up has milliseconds, and on a busy core each hand-over takes some.
-            return callSelf(method, request, timeout, lane == Lane.READS ? Runnable::run : LOCAL_CALLS);
+            return callSelf(method, request.toByteArray(), timeout, lane == Lane.READS ? Runnable::run : LOCAL_CALLS);
         }
         Route route = routes.get(node);
         if (route == null) {
