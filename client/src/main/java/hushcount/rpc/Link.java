@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -62,6 +63,7 @@ final class Link {
     private boolean writing;
     private boolean awaitingRoom;
     private boolean flushedMeanwhile;
+    private volatile @Nullable SSLException tlsFailure;
 
     private Link(SocketChannel channel, @Nullable SSLEngine tls, boolean serving) {
         this.channel = channel;
@@ -249,7 +251,8 @@ final class Link {
                 again = endTurn(output.write());
             }
         } catch (IOException | RuntimeException e) {
-            if (e instanceof SSLException) {
+            if (e instanceof SSLException ofTls) {
+                tlsFailure = ofTls;
                 sendAlert();
             }
             close(RpcException.describe(e));
@@ -354,6 +357,11 @@ final class Link {
     /** Why the link was closed, if it was; else what the failure says. */
     String explain(Exception failure) {
         return closeCause.getNow(RpcException.describe(failure));
+    }
+
+    /** A handshake may fail while it writes. Its reader then sees only that the link is closed. */
+    Exception originOf(Exception failure) {
+        return Objects.requireNonNullElse(tlsFailure, failure);
     }
 
     @Override

@@ -126,8 +126,10 @@ final class RpcSession implements FrameInput.Receiver {
             open(dialled);
             flush();
         } catch (IOException | RuntimeException e) {
-            fail(Kind.UNREACHABLE, dialled == null ? RpcException.describe(e) : dialled.explain(e), e);
-            if (dialled != null) {
+            if (dialled == null) {
+                fail(Kind.UNREACHABLE, RpcException.describe(e));
+            } else {
+                fail(Kind.UNREACHABLE, dialled.explain(e), dialled.originOf(e));
                 dialled.close("the greeting failed");
             }
         }
