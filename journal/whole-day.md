@@ -166,3 +166,8 @@ The conductor's answer also carries the rate, so a wrong guess at a cluster's sp
 **The question, written before the run.** Do the catalogue's rollups, the watch list and self-set caps of `examples/tidewell.toml` get through two days, a midnight with known keys, and the three faults, with right answers and a verdict for every event?
 What do they cost in processor, memory and disk? Four million such listeners need about a terabyte of disk, which one machine does not have. The 21 billion events must pass in an hour, at 50 times their own pace.
 That takes over 200 cores, so there are 108 servers of two cores: about as many as 4 GiB machines would have to be for this state.
+
+## One server's share of the whole day
+
+**The question, written before the run.** The tenth ran too slowly to leave time for the whole day. What must be known to size that? Nine one-core, 4 GiB servers at a scale of 0.045 each carry what one of 200 would, at the defaults.
+The first try at this failed, and the third had under a third of the state. Do their disks and memory hold it, at what rate, and with what waits after the three faults?
