@@ -36,6 +36,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
 | | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and why a small artist's week stays too low |
 | | [catalogue-history.md](catalogue-history.md) | Keeping the catalogue that each day was counted with |
+| | [merged-releases.md](merged-releases.md) | Answering rankings from a merged release |
+| | [years-of-days.md](years-of-days.md) | The view after years of days |
 | | [store-speed.md](store-speed.md) | Why the new ledger misses its targets for processor time, and what each change gained |
 | | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
@@ -56,6 +58,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
 | | [copies-and-backups.md](copies-and-backups.md) | Telling a copied folder from its original, sealing backups, and restoring settings and tokens |
+| | [object-storage.md](object-storage.md) | A backup after every release, old days off the nodes, and a witness outside the disks |
+| | [joining.md](joining.md) | Identical nodes, the Helm chart, and one command for all ways out |
 | | [rolling-upgrades.md](rolling-upgrades.md) | Levels, finalizing in two steps, maintenance, and what remains |
 | Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |
 | | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |

@@ -6,8 +6,8 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.WatchList;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
+import hushcount.wire.ShortBytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -76,7 +76,7 @@ public final class ItemCredits {
     static boolean areOf(byte[] credits, byte[] bytes, int from, int to) {
         int end = ITEM + to - from;
         return credits.length == NO_KEYS.length
-                || (end <= credits.length && Arrays.equals(credits, ITEM, end, bytes, from, to));
+                || (end <= credits.length && ShortBytes.equal(credits, ITEM, bytes, from, to - from));
     }
 
     /** How many keys the item has in a rollup from the catalogue. */

@@ -24,7 +24,7 @@ final class StoredDay {
     StoredDay(DayFolder folder, DayLayout layout) {
         this.folder = folder;
         this.layout = layout;
-        this.pending = new PendingEffects(layout.effectBytes(), layout.ranges());
+        this.pending = new PendingEffects(layout.ranges());
     }
 
     DayFolder folder() {

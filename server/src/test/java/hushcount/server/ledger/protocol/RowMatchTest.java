@@ -15,7 +15,6 @@ import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.settings.SettingsToml;
@@ -77,8 +76,7 @@ class RowMatchTest implements Request.Reply {
                 }
             }
         }
-        int size = EffectLayout.of(CALIBRATION).size();
-        effects = new Effects(logged.array(), 0, logged.size() / size, size);
+        effects = Effects.in(logged);
     }
 
     private void keep(Rows logged) {

@@ -7,7 +7,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.server.ledger.ListenerSize;
-import hushcount.wire.HashRange;
+import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +20,7 @@ class PlannedSizeTest {
     /** The plan also leaves room for the plays since a checkpoint, of which this slot has none. */
     @ParameterizedTest
     @CsvSource({"120, 90", "2600, 2000"})
-    void aDaysPackedSlotTakesMostOfWhatIsPlannedForIt(int points, int events) throws AuditException {
+    void aDaysPackedSlotTakesMostOfWhatIsPlannedForIt(int points, int events) throws IOException {
         Parameters day = Parameters.DEFAULT.withCaps(new Caps(points, 4, 0));
         SplittableRandom random = new SplittableRandom(1);
         long[] listeners = random.longs(LISTENERS).toArray();
@@ -36,9 +36,8 @@ class PlannedSizeTest {
             }
 
             long planned = LISTENERS * ListenerSize.inMemory(day, events);
-            try (Slot packed = shard.slots.getFirst().repack(HashRange.ALL, (long) LISTENERS * events)) {
-                assertThat(packed.image().byteSize()).isBetween(planned / 2, planned);
-            }
+            shard.repack(0, 1, (long) LISTENERS * events);
+            assertThat((long) shard.image().length).isBetween(planned / 2, planned);
         }
     }
 }
