@@ -49,6 +49,10 @@ public record EffectLayout(int keys) {
         return Play.minute(play) == minuteOfDay && Play.priceStep(play) == priceStep;
     }
 
+    public int priceStep(Effects effects, int effect, int keyIndex) {
+        return Play.priceStep(effects.play(effects.changeOf(effect, keyIndex)));
+    }
+
     /** Whether that play is on the key for which the {@link FieldHasher} gives this hash. */
     public boolean isOfKey(Effects effects, int effect, int keyIndex, long keyHash) {
         return Play.areOnOneKey(effects.play(effects.changeOf(effect, keyIndex)), Play.of(keyHash, keyIndex, 0, 0));
