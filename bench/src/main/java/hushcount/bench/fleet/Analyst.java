@@ -25,7 +25,11 @@ public final class Analyst {
     private long changed;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Release(long[] values, double stddev) {}
+    private record Release(long[] values, double[] stddevs) {
+        double headStddev() {
+            return roundUp(Math.sqrt(Arrays.stream(stddevs).limit(Sample.HEAD).map(each -> each * each).sum()));
+        }
+    }
 
     public Analyst(Nodes nodes, Sample sample, Span span) {
         this.nodes = nodes;
@@ -83,20 +87,23 @@ public final class Analyst {
                 rows.valueStream()
                         .mapToLong(row -> row.required("count").asLong())
                         .toArray(),
-                Math.ceil(10 * rows.required(0).required("stddev").asDouble()) / 10);
+                rows.valueStream().mapToDouble(row -> roundUp(row.required("stddev").asDouble())).toArray());
+    }
+
+    /** To a tenth, which keeps the run's file small. */
+    private static double roundUp(double stddev) {
+        return Math.ceil(10 * stddev) / 10;
     }
 
     public Published published() {
+        List<Release> checkpoints = span.checkpoints().stream().filter(number -> number < releases.size()).map(releases::get).toList();
         return new Published(
                 releases.stream()
                         .mapToLong(release ->
                                 Arrays.stream(release.values).limit(Sample.HEAD).sum())
                         .toArray(),
-                releases.stream().mapToDouble(Release::stddev).toArray(),
-                span.checkpoints().stream()
-                        .filter(number -> number < releases.size())
-                        .map(number -> releases.get(number).values)
-                        .toList(),
+                releases.stream().mapToDouble(Release::headStddev).toArray(),
+checkpoints.stream().map(Release::values).toList(), checkpoints.stream().map(Release::stddevs).toList(),
                 reread,
                 changed);
     }

@@ -76,7 +76,7 @@ public final class Reconciliation {
                 sum(own -> Arrays.stream(own.doubtful().headByMinute(), from, minute + 1)
                         .sum()),
                 published.headSums()[minute],
-                published.stddevs()[minute] * Math.sqrt(Sample.HEAD));
+                published.headStddevs()[minute]);
     }
 
     private List<Reading> keys(int checkpoint) {
@@ -88,7 +88,7 @@ public final class Reconciliation {
                         sum(own -> own.acknowledged().checkpoints().get(checkpoint)[key]),
                         sum(own -> own.doubtful().checkpoints().get(checkpoint)[key]),
                         read[key],
-                        published.stddevs()[minute]))
+                        published.checkpointStddevs().get(checkpoint)[key]))
                 .toList();
     }
 

@@ -105,6 +105,17 @@ class ReconciliationTest {
     }
 
     @Test
+    void eachKeyIsHeldToItsOwnNoise() {
+        Published published = published();
+        published.checkpointStddevs().getLast()[9_999] = 10;
+        published.checkpoints().getLast()[9_999] += 10;
+        assertThat(reconcile(BOOKS, published).required("problems")).isEmpty();
+
+        published.checkpoints().getLast()[9_998] += 10;
+        assertThat(reconcile(BOOKS, published).required("problems").toString()).contains("sampled key 9998");
+    }
+
+    @Test
     void anEventWithoutAVerdictMayBeInItsOwnMinuteOrLaterButOnlyOnce() throws InterruptedException {
         Bookkeeper stalled = new Bookkeeper(SAMPLE, SPAN);
         Sender sender = stalled.around(new Sender() {
@@ -163,6 +174,7 @@ class ReconciliationTest {
                         .toArray(),
                 new double[4],
                 List.of(values(1), values(3)),
+                List.of(new double[2][SAMPLE.keys().size()]),
                 0,
                 0);
     }
