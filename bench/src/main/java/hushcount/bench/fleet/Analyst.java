@@ -27,7 +27,10 @@ public final class Analyst {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Release(long[] values, double[] stddevs) {
         double headStddev() {
-            return roundUp(Math.sqrt(Arrays.stream(stddevs).limit(Sample.HEAD).map(each -> each * each).sum()));
+            return roundUp(Math.sqrt(Arrays.stream(stddevs)
+                    .limit(Sample.HEAD)
+                    .map(each -> each * each)
+                    .sum()));
         }
     }
 
@@ -87,7 +90,9 @@ public final class Analyst {
                 rows.valueStream()
                         .mapToLong(row -> row.required("count").asLong())
                         .toArray(),
-                rows.valueStream().mapToDouble(row -> roundUp(row.required("stddev").asDouble())).toArray());
+                rows.valueStream()
+                        .mapToDouble(row -> roundUp(row.required("stddev").asDouble()))
+                        .toArray());
     }
 
     /** To a tenth, which keeps the run's file small. */
@@ -96,14 +101,18 @@ public final class Analyst {
     }
 
     public Published published() {
-        List<Release> checkpoints = span.checkpoints().stream().filter(number -> number < releases.size()).map(releases::get).toList();
+        List<Release> checkpoints = span.checkpoints().stream()
+                .filter(number -> number < releases.size())
+                .map(releases::get)
+                .toList();
         return new Published(
                 releases.stream()
                         .mapToLong(release ->
                                 Arrays.stream(release.values).limit(Sample.HEAD).sum())
                         .toArray(),
                 releases.stream().mapToDouble(Release::headStddev).toArray(),
-checkpoints.stream().map(Release::values).toList(), checkpoints.stream().map(Release::stddevs).toList(),
+                checkpoints.stream().map(Release::values).toList(),
+                checkpoints.stream().map(Release::stddevs).toList(),
                 reread,
                 changed);
     }

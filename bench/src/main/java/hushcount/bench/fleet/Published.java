@@ -12,4 +12,10 @@ import java.util.List;
  * @param reread how many values were read again at the end, of which {@code changed} differed
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Published(long[] headSums, double[] headStddevs, List<long[]> checkpoints, List<double[]> checkpointStddevs, long reread, long changed) {}
+public record Published(
+        long[] headSums,
+        double[] headStddevs,
+        List<long[]> checkpoints,
+        List<double[]> checkpointStddevs,
+        long reread,
+        long changed) {}
