@@ -1,5 +1,7 @@
 package hushcount.server.control.release;
 
+import hushcount.server.admin.Refusal;
+
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -216,6 +218,16 @@ class CalendarTest {
                 .stream()
                 .map(LedgerShard::id)
                 .toList();
+    }
+
+    @Test
+    void aLeaderThatHasNoReportsAsksForTheOrderAgain() {
+        cluster.plan();
+        cluster.nodeReports.advance(Long.MAX_VALUE / 4, cluster.state.topology().roster());
+
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), PaperCluster.START.toEpochMilli(), true))
+                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(503))
+                .hasMessageContaining("has not heard");
     }
 
     @Test
