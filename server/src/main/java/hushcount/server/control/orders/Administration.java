@@ -363,7 +363,8 @@ public record Administration(
             return unchanged(answer);
         }
         List<NodeAddress> usable = new NodePool(state, nodeReports).usable();
-        // The order came through a node, so one is up. A leader that was just elected, or paused, has no report of it yet.
+        // The order came through a node, so one is up. A leader that was just elected, or paused, has no report of it
+        // yet.
         if (overdue && state.topology().roster().nodes().stream().noneMatch(node -> nodeReports.up(node.id()))) {
             throw new Refusal(503, "The controller's leader has not heard from the nodes yet. Ask again.");
         }

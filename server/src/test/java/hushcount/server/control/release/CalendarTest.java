@@ -1,7 +1,5 @@
 package hushcount.server.control.release;
 
-import hushcount.server.admin.Refusal;
-
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Seal;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.ClosedDay;
@@ -225,8 +224,10 @@ class CalendarTest {
         cluster.plan();
         cluster.nodeReports.advance(Long.MAX_VALUE / 4, cluster.state.topology().roster());
 
-        assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), PaperCluster.START.toEpochMilli(), true))
-                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(503))
+        assertThatThrownBy(() ->
+                        cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), PaperCluster.START.toEpochMilli(), true))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(503))
                 .hasMessageContaining("has not heard");
     }
 
