@@ -46,6 +46,8 @@ public final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
     static final String SNAPSHOT = "snapshot-";
 
+ private volatile boolean isFetching;
+
     private final Path directory;
     private final IntactMark mark;
     private final LogFiles log;
@@ -159,7 +161,10 @@ public final class ReplicaFiles {
         return directory.resolve("incoming");
     }
 
-    Path fetched() {
+    /** Meanwhile the replica's own snapshots leave the files of the copy alone. */
+ void noteFetching(boolean isUnderWay) { isFetching = isUnderWay; }
+
+ Path fetched() {
         return directory.resolve("fetched");
     }
 
@@ -287,7 +292,7 @@ public final class ReplicaFiles {
             stateFileCheck.noteCopied();
         }
         deleteOtherSnapshots();
-        Directories.deleteTree(fetched());
+ if (!isFetching) { Directories.deleteTree(fetched()); }
     }
 
     /** The new snapshot is later in Raft's order, but may have a lower index. */

@@ -57,11 +57,22 @@ public final class SnapshotFetcher {
         }
         Offered offer = offered.getAndSet(null);
         if (offer != null && offer.index() > coveredIndex) {
-            arrived = false;
+            long heldBytes;
+ try {
+   // On this thread, since it also writes the replica's own snapshots, and a folder that vanishes ends a walk.
+   heldBytes = Directories.filesUnder(files.directory()).stream()
+      .filter(file -> !file.startsWith(files.incoming()))
+      .mapToLong(file -> file.toFile().length()).sum();
+ } catch (IOException e) {
+   LOGGER.warn("Group {} could not list its files, and waits for the next offer of a snapshot: {}", groupId, e.toString());
+   return false;
+ }
+ arrived = false;
+ files.noteFetching(true);
             copying = Thread.ofPlatform()
                     .daemon()
                     .name("raft-" + groupId + "-fetch")
-                    .start(() -> fetch(offer));
+                    .start(() -> fetch(offer, heldBytes));
         }
         return false;
     }
@@ -74,12 +85,10 @@ public final class SnapshotFetcher {
         }
     }
 
-    private void fetch(Offered offer) {
+    private void fetch(Offered offer, long heldBytes) {
         try {
             Directories.deleteTree(files.incoming());
-            long heldBytes = Directories.filesUnder(files.directory()).stream()
-                    .mapToLong(file -> file.toFile().length())
-                    .sum();
+            
 
             Refused last = refused;
             if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
@@ -105,7 +114,8 @@ public final class SnapshotFetcher {
             }
             LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, offer.node(), e.toString());
         } finally {
-            machine.copyEnded();
+            files.noteFetching(false);
+ machine.copyEnded();
         }
     }
 }

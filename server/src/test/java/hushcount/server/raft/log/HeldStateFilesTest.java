@@ -1,5 +1,7 @@
 package hushcount.server.raft.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,8 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 class HeldStateFilesTest {
     private static final int FILE_BYTES = 100_000;
 
-    @Test
-    void aCopyThatFailedIsResumedWithoutTheFilesThatArrivedSound(@TempDir Path root) throws IOException {
+    @ParameterizedTest(name = "its own snapshot comes between: {0}")
+ @ValueSource(booleans = {false, true})
+ void aCopyThatFailedIsResumedWithoutTheFilesThatArrivedSound(boolean snapshots, @TempDir Path root) throws IOException {
         Path source = Files.createDirectory(root.resolve("source"));
         for (int number = 0; number < 3; number++) {
             Files.writeString(source.resolve(number + ".state"), "x".repeat(FILE_BYTES));
@@ -35,7 +38,12 @@ class HeldStateFilesTest {
             Files.writeString(source.resolve("1.state"), "?".repeat(FILE_BYTES));
             assertThatThrownBy(() -> borrower.fetch("a", "snapshot", "1", files.incoming(), _ -> true, held))
                     .isInstanceOf(DamagedFileException.class);
-            long before = borrower.fetchedBytes();
+            if (snapshots) {
+ files.noteFetching(true);
+ SnapshotLabel.SEED.seal(Files.createDirectory(files.draft()));
+ files.adopt(files.draft());
+ }
+ long before = borrower.fetchedBytes();
 
             Files.writeString(source.resolve("1.state"), "x".repeat(FILE_BYTES));
             borrower.fetch("a", "snapshot", "1", files.incoming(), _ -> true, held);
