@@ -37,13 +37,15 @@ import tools.jackson.databind.JsonNode;
             ConfigCommand.class,
             CatalogueCommand.class,
             MaintenanceCommand.class,
+            RecoverCommand.class,
             UpgradeCommand.class
         })
 public final class AdminCommand {
     static final Duration POLL_PAUSE = Duration.ofMillis(250);
 
     private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
-    private static final String BACKUPS = "The folder of backups.";
+
+    private static final String NODES = "The nodes, by ids such as n2 or by their hosts, apart by commas or spaces.";
     private static final String DAYS = "Only these UTC days, apart by commas.";
     private static final String NEW_ID = "The new node's name (default: n and the next number).";
 
@@ -69,10 +71,48 @@ public final class AdminCommand {
 
     @Command(
             name = "drain",
-            header = "Move everything off a node, then remove it.",
-            description = "The node may be dead. If it runs, stop it once 'status' no longer lists it.")
-    void drain(@Parameters(paramLabel = "NODE", description = "The node, such as n2.") String node) throws IOException {
-        new Membership(connection).drain(node);
+            header = "Move everything off some nodes, then remove them.",
+            description = "A node may be dead. If it runs, stop it once 'status' no longer lists it.")
+    void drain(
+            @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", hideParamSyntax = true, description = NODES)
+                    List<String> nodes,
+            @Option(
+                            names = "--all-but",
+                            description =
+                                    "Drain the nodes that are not named. A name may be of a node that has yet to join.")
+                    boolean allBut,
+            @Option(
+                            names = "--wait",
+                            paramLabel = "TIME",
+                            description = "Return only once they have left, and fail after TIME.")
+                    @Nullable
+                    Duration patience)
+            throws IOException {
+        Membership membership = new Membership(connection);
+        List<String> leaving = membership.drain(nodes, allBut);
+        if (patience != null) {
+            membership.awaitGone(leaving, patience);
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            header = "Remove nodes that you no longer trust, and change the join secret that they know.",
+            description = "It drains them, and then does as 'new-join-secret'." + NEEDS_DIR)
+    void revoke(
+            @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", hideParamSyntax = true, description = NODES)
+                    List<String> nodes,
+            @Mixin SecretChange change)
+            throws IOException {
+        new Membership(connection).revoke(nodes, change);
+    }
+
+    @Command(
+            name = "new-join-secret",
+            header = "Write a secret for 'node --join', and retire the older ones.",
+            description = "It waits until you have given the new one to the running nodes." + NEEDS_DIR)
+    void newJoinSecret(@Mixin SecretChange change) throws IOException {
+        new Membership(connection).changeSecret(change);
     }
 
     @Command(
@@ -192,6 +232,17 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "skip-store-check",
+            header = "Publish again after a restart, although the object store does not answer.",
+            description =
+                    "Only the store can tell a power cut from disks that were put back. Run this only if no disk or machine"
+                            + " was put back from a snapshot. Otherwise minutes are published again, under a second budget.")
+    void skipStoreCheck() throws IOException {
+        request(new AdminRequest.SkipStoreCheck());
+        System.out.println("The cluster goes on without the store's word.");
+    }
+
+    @Command(
             name = "begin",
             header = "Let a cluster count that was started from copies of the folders that 'init' wrote.",
             description =
@@ -214,15 +265,18 @@ public final class AdminCommand {
 
     @Command(
             name = "backup",
-            header = "Copy closed days, settings, tokens and the audit log into a folder.",
+            header = "Copy closed days, settings, tokens and the audit log into a folder or an object store.",
             description =
                     "It adds the days that the folder lacks. The files are encrypted, and restoring them takes admin/ca.key.")
     void backup(
-            @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
+            @Parameters(paramLabel = "PLACE", description = BackupPlace.HELP, converter = BackupPlace.Converter.class)
+                    BackupPlace place,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days)
             throws IOException {
-        new Backup(new BackupFolder(folder), connection.api(Role.OPERATOR)).run(days == null ? List.of() : days);
+        try (place) {
+            new Backup(place, place.open(), connection.api(Role.OPERATOR)).run(days == null ? List.of() : days);
+        }
     }
 
     @Command(
@@ -231,13 +285,16 @@ public final class AdminCommand {
             description =
                     "Days read exactly as they were published. Restoring undoes no change that the cluster remembers.")
     void restore(
-            @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
+            @Parameters(paramLabel = "PLACE", description = BackupPlace.HELP, converter = BackupPlace.Converter.class)
+                    BackupPlace place,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days,
             @Mixin AuthorityKey key)
             throws IOException {
-        new Restore(new BackupFolder(folder), connection.api(Role.OPERATOR), key.file(connection))
-                .run(days == null ? List.of() : days);
+        try (place) {
+            new Restore(place, place.open(), connection.api(Role.OPERATOR), key.file(connection))
+                    .run(days == null ? List.of() : days);
+        }
     }
 
     @Command(
