@@ -153,7 +153,18 @@ final class Copy implements FeedServer.Source {
         return machine.isLarge() && nowNanos - followedNanos < COLD_WINNER_NANOS;
     }
 
-    CopyBacklog backlog() {
+    /** The last snapshot holds on to them. The next is due only after more log, for which a disk that the rows have filled has no room. */
+ void freeTrimmedRows() {
+   if (!outbox().asksForSnapshot(machine.imageBytes())) { return; }
+   if (outbox().snapshotHoldsExpiredRows()) {
+     replica.snapshotSoon();
+   } else {
+     // This comes every few minutes under load, and a member that is restarting must still find its entries.
+     replica.renewSnapshot();
+   }
+ }
+
+ CopyBacklog backlog() {
         return machine.backlog(machine.keepsStateInFiles() ? replica.unappliedBytes() : 0);
     }
 

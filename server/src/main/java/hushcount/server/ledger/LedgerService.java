@@ -301,10 +301,7 @@ public final class LedgerService implements AutoCloseable {
                     horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
-            // The next one is due only after more log, for which a disk that the rows have filled has no room.
-            if (copy.outbox().asksForSnapshot(copy.machine.imageBytes())) {
-                copy.replica.snapshotSoon();
-            }
+            copy.freeTrimmedRows();
         }
         replicas.follow(view);
         upgrade.guardMemory(copies);

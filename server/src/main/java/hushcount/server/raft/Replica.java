@@ -45,7 +45,10 @@ public interface Replica {
      */
     void snapshotSoon();
 
-    /** For a disk that is short of room: asks for a snapshot if the log has reached a quarter of its usual limit. */
+    /** Asks for a snapshot, but keeps the entries that an absent member would need, as after one that fell due by itself. */
+ default void renewSnapshot() { snapshotSoon(); }
+
+ /** For a disk that is short of room: asks for a snapshot if the log has reached a quarter of its usual limit. */
     void shortenLog();
 
     /**

@@ -134,7 +134,10 @@ final class RatisReplica implements Replica {
     }
 
     @Override
-    public void shortenLog() {
+ public void renewSnapshot() { parts.snapshotter().renew(); }
+
+ @Override
+ public void shortenLog() {
         parts.snapshotter().hurry();
     }
 

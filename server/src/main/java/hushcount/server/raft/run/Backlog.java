@@ -73,9 +73,9 @@ public final class Backlog {
     /** A replica that keeps up asks nobody. */
     private CompletableFuture<Boolean> isAwaited() {
         long own = weight();
-        // Applying to files costs far less than the leader's judging, and a takeover would wait for whatever was put
-        // off.
-        if (own > MOST_PUT_OFF_BYTES && run.driver().decides() && run.driver().keepsStateInFiles()) {
+        // Loading from files and applying to them cost far less than the leader's judging. A takeover would wait for
+ // whatever was put off, and a copy that falls behind the leader's log must fetch all its files.
+ if (own > MOST_PUT_OFF_BYTES && own != ENDLESS && run.driver().keepsStateInFiles()) {
             return CompletableFuture.completedFuture(true);
         }
         boolean keepsUp = run.driver().decides()

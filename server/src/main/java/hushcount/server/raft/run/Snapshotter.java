@@ -41,7 +41,8 @@ public final class Snapshotter {
     private final Semaphore nodeTurn;
     private final Counter written;
     private volatile boolean requested;
-    private volatile boolean hurried;
+    private volatile boolean renewalRequested;
+ private volatile boolean hurried;
     private volatile boolean segmentMustClose;
     /** Until a snapshot says so in its label. */
     private final AtomicBoolean erasureRequested = new AtomicBoolean();
@@ -77,7 +78,10 @@ public final class Snapshotter {
         requested = true;
     }
 
-    /** Also gets rid of the entries in the open segment. */
+    /** Asks for a routine snapshot. */
+ public void renew() { renewalRequested = true; }
+
+ /** Also gets rid of the entries in the open segment. */
     public void requestErasure() {
         segmentMustClose = true;
         erasureRequested.set(true);
@@ -126,7 +130,7 @@ public final class Snapshotter {
         purgeWhatIsDue(run.log());
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
-        if ((requested
+        if ((requested || renewalRequested
                         || (driver.keepsStateInFiles()
                                 ? areLinksDue(logWeight)
                                 : isDue(logWeight, limit.snapshotBytes())))
@@ -203,7 +207,7 @@ public final class Snapshotter {
         OptionalLong due = purges.stream()
                 .filter(purge -> hurried
                         || (System.nanoTime() - purge.dueNanos() >= 0
-                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()))
+                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()) || System.nanoTime() - purge.dueNanos() >= tuning.longestAbsence().toNanos())
                 .mapToLong(Purge::index)
                 .max();
         if (due.isPresent()) {
@@ -234,7 +238,7 @@ public final class Snapshotter {
 
     private void writeAsAsked(MachineDriver driver) throws IOException {
         boolean routine = !requested && !hurried && !isErasing();
-        requested = false;
+        requested = false; renewalRequested = false;
         hurried = false;
         try {
             write(driver, routine);

@@ -257,7 +257,7 @@ public final class Outbox implements AutoCloseable {
      */
     public synchronized boolean asksForSnapshot(long costBytes) {
         Cursor end = chain.end();
-        boolean needed = firstMinuteOnlyInSnapshot < firstRetainedMinute
+        boolean needed = snapshotHoldsExpiredRows()
                 || bytesOnlyInSnapshot > SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes();
         if (end == null || end.openMinute() == askedInMinute || !needed) {
             return false;
@@ -266,7 +266,9 @@ public final class Outbox implements AutoCloseable {
         return true;
     }
 
-    /** Whether a read from this cursor would wait for the disk. */
+    public synchronized boolean snapshotHoldsExpiredRows() { return firstMinuteOnlyInSnapshot < firstRetainedMinute; }
+
+ /** Whether a read from this cursor would wait for the disk. */
     public boolean isOnDisk(Cursor from) {
         Chain known = chain;
         Map.Entry<Long, ChunkSegment> holder = known.segments().floorEntry(from.seq());
