@@ -65,6 +65,7 @@ public final class Services implements AutoCloseable {
     private final SampledClock wallClock;
     private final int processors;
     private final DiskProbe diskProbe;
+ private final SpeedProbe speedProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
     final RosterKeeper rosters;
@@ -105,9 +106,11 @@ public final class Services implements AutoCloseable {
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         processors = env.processors();
-        diskProbe = new DiskProbe(env, data.resolve("probe"));
+        speedProbe = new SpeedProbe(env, data.resolve("speed"));
+ diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
+ running.keep(new Worker(env, "speed-probe", speedProbe::probe)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
@@ -213,7 +216,7 @@ public final class Services implements AutoCloseable {
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
                 clockOffset(),
-                new NodeReport.Machine(processors, disk.totalBytes()),
+                new NodeReport.Machine(processors, disk.totalBytes(), speedProbe.workNanos()),
                 ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),

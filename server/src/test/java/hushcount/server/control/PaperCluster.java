@@ -89,7 +89,10 @@ public final class PaperCluster {
     /** For each node named, how many times as much it has of cores, memory and disk. */
     public final Map<String, Integer> sizes = new HashMap<>();
 
-    /** What each counter copy takes of that memory. */
+    /** For each node named, the time for a piece of work that takes the others 100 ns. */
+ public final Map<String, Long> workNanos = new HashMap<>();
+
+/** What each counter copy takes of that memory. */
     public long counterCopyBytes;
 
     /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */
@@ -215,7 +218,7 @@ public final class PaperCluster {
                                 fullDisks.contains(node),
                                 failedDisks.contains(node),
                                 ClockOffset.NONE,
-                                new NodeReport.Machine(size, size * (32L << 30)),
+                                new NodeReport.Machine(size, size * (32L << 30), workNanos.getOrDefault(node, 100L)),
                                 memory,
                                 crowded.contains(node)
                                         ? Space.NONE

@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import java.util.stream.DoubleStream;
 import hushcount.server.admin.NodeReport;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +17,17 @@ final class NodeSizes {
     private static final double SMALLEST = 1.0 / 8;
     private static final double LARGEST = 16;
 
-    private final Map<String, Double> sizes = new HashMap<>();
+    /** Moving copies for a smaller difference in speed would mostly fill the faster nodes' memory. */
+ private static final double LEAST_SLOWNESS = 1.5;
+
+ private final Map<String, Double> sizes = new HashMap<>();
 
     NodeSizes(List<NodeReport> reports) {
-        limitBy(reports, report -> report.machine().processors());
+        double usualNanos = median(reports.stream().mapToDouble(report -> (double) report.machine().workNanos()).filter(nanos -> nanos > 0));
+ limitBy(reports, report -> {
+   double slowness = report.machine().workNanos() / usualNanos;
+   return report.machine().processors() / (slowness >= LEAST_SLOWNESS ? slowness : 1);
+ });
         limitBy(reports, report -> report.memory().shareBytes());
         limitBy(reports, report -> report.machine().diskBytes());
     }
@@ -29,14 +37,19 @@ final class NodeSizes {
     }
 
     private void limitBy(List<NodeReport> reports, ToDoubleFunction<NodeReport> resource) {
-        double[] sorted = reports.stream().mapToDouble(resource).sorted().toArray();
+        double usual = median(reports.stream().mapToDouble(resource));
         for (NodeReport report : reports) {
-            double ratio = resource.applyAsDouble(report) / sorted[(sorted.length - 1) / 2];
+            double ratio = resource.applyAsDouble(report) / usual;
             sizes.merge(report.node(), rounded(Math.clamp(ratio, SMALLEST, LARGEST)), Math::min);
         }
     }
 
-    /** To a power of the square root of two, so that machines of one kind count as equal though their figures differ a little. */
+    private static double median(DoubleStream values) {
+   double[] sorted = values.sorted().toArray();
+   return sorted.length == 0 ? 1 : sorted[(sorted.length - 1) / 2];
+ }
+
+ /** To a power of the square root of two, so that machines of one kind count as equal though their figures differ a little. */
     private static double rounded(double ratio) {
         return Math.pow(2, Math.round(2 * Math.log(ratio) / Math.log(2)) / 2.0);
     }
