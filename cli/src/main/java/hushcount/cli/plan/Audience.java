@@ -3,6 +3,7 @@ package hushcount.cli.plan;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,8 +17,10 @@ record Audience(Population sample, long listeners, String origin) {
     }
 
     static Audience generated(Model model, int sampleEvents) {
-        Shape shape = model.shape();
-        Population all = new GeneratedPopulation(model);
+        return generated(new GeneratedPopulation(model), model.shape(), sampleEvents);
+    }
+
+    static Audience generated(Population all, Shape shape, int sampleEvents) {
         int size = Math.clamp((long) (sampleEvents / shape.eventsPerListener()), 1, shape.listeners());
         return new Audience(new EvenlySpread(all, size), shape.listeners(), "simulated listeners");
     }
@@ -31,7 +34,7 @@ record Audience(Population sample, long listeners, String origin) {
     }
 
     /** The generator orders its listeners by region and activity, so these are in proportion. */
-    private record EvenlySpread(Population all, int listeners) implements Population {
+    record EvenlySpread(Population all, int listeners) implements Population {
         @Override
         public int groups() {
             return all.groups();
@@ -40,6 +43,11 @@ record Audience(Population sample, long listeners, String origin) {
         @Override
         public int groupOf(long key) {
             return all.groupOf(key);
+        }
+
+        @Override
+        public List<String> valuesOf(long key) {
+            return all.valuesOf(key);
         }
 
         @Override

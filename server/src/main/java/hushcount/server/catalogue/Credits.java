@@ -34,6 +34,9 @@ public final class Credits {
         this.catalogue = catalogue;
         this.keys = keys;
         placesWithKeys = findPlacesWithKeys(day);
+        for (int place = 0; place < cache.length(); place++) {
+            cache.setPlain(place, ItemCredits.UNKNOWN);
+        }
     }
 
     /** On most days only the watch list needs the catalogue, and so few items have a key that the others need not be read. */
@@ -63,18 +66,27 @@ public final class Credits {
         return (Crc.of(bytes, from, to - from) * 0x9E37_79B9) >>> (Integer.SIZE - CACHE_BITS);
     }
 
-    /** The credits of some item with that place. Fetching a block's guesses in one loop lets their cache misses overlap. */
-    public byte[] guess(int place) {
-        if (!placesWithKeys.get(place)) {
-            return ItemCredits.NO_KEYS;
+    /** For some of a block's events, the credits of some item with each one's place. Short loops let their cache misses overlap. */
+    public void guess(int[] places, int from, int to, byte[][] guesses) {
+        for (int event = from; event < to; event++) {
+            guesses[event] = placesWithKeys.get(places[event]) ? cache.getAcquire(places[event]) : ItemCredits.NO_KEYS;
         }
-        byte[] cached = cache.getAcquire(place);
-        // Reading the length is what fetches the array.
-        return cached != null && cached.length > 0 ? cached : ItemCredits.UNKNOWN;
+        int loaded = 0;
+        for (int event = from; event < to; event++) {
+            loaded += guesses[event].length;
+        }
+        for (int event = from; event < to; event++) {
+            byte[] guess = guesses[event];
+            loaded += guess.length == 0 ? 0 : guess[guess.length / 2] + guess[guess.length - 1];
+        }
+        // Keeps the JIT from dropping the loads.
+        if (loaded == Integer.MIN_VALUE) {
+            throw new AssertionError("too few bytes are loaded for this sum");
+        }
     }
 
     /** That item's {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}. */
-    public byte[] of(byte[] bytes, int from, int to, byte[] guess) {
+    public byte[] of(byte[] bytes, int from, int to, int place, byte[] guess) {
         if (ItemCredits.areOf(guess, bytes, from, to)) {
             return guess;
         }
@@ -82,7 +94,7 @@ public final class Credits {
                 catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
         byte[] found = ItemCredits.write(bytes, from, to, rows, keys);
         if (found.length <= MOST_CACHED_BYTES) {
-            cache.setRelease(placeOf(bytes, from, to), found);
+            cache.setRelease(place, found);
         }
         return found;
     }

@@ -71,15 +71,15 @@ public final class CounterService implements AutoCloseable {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
-        copies =
-                new Copies(env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
+        copies = new Copies(
+                env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard), files);
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
         remoteDays = new RemoteDays(env, views, disk, copies::get);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, remoteDays, driver::wake);
         server = new ReadServer(env, peers, views, hasher, files, this::store, remoteDays);
-        reader = new ClusterReader(env, genesis, peers);
+        reader = new ClusterReader(env, genesis, peers, files);
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         Handover handover = new Handover(directory.resolve("handover"), peerFiles, backups);
         handing = new Worker(env, "counter-handover", () -> handOver(handover));

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
@@ -130,7 +131,7 @@ final class BatchJudge {
         books.removeIf(book -> !now.rules().contains(book.rules));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
-                int effectSize = EffectLayout.of(rules.calibration()).size();
+                int effectSize = EffectLayout.of(rules.calibration()).usualSize();
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
                         rules,
@@ -143,6 +144,9 @@ final class BatchJudge {
         }
         for (Book book : books) {
             book.keys.turnTo(batch);
+            if (book.keys.prices() == null) {
+                book.keys.seekPrices(host.catalogues().priceTables());
+            }
             book.rollups.turnTo(batch.fields());
         }
     }
@@ -150,7 +154,7 @@ final class BatchJudge {
     private void prepareBlock(Book today) {
         boolean hasKeys = today.keys.hasAllFields();
         if (hasKeys) {
-            keys.make(today.keys);
+            keys.makeForSlots(today.keys);
             today.rollups.make(0, events.size());
             keys.hashFields(today.keys, today.fields, 0, events.size(), keyHashes);
         }
@@ -203,9 +207,12 @@ final class BatchJudge {
             book.rollups.make(event, event + 1);
             keys.hashFields(book.keys, book.fields, event, event + 1, keyHashes);
         }
-        return book.rollups.lacksCatalogueFor(event)
-                ? Verdict.RETRY
-                : charge(event, slot, book, minute, wasTallied, isResend, draft);
+        Prices prices = book.keys.prices();
+        if (prices == null || book.rollups.lacksCatalogueFor(event)) {
+            return Verdict.RETRY;
+        }
+        book.judge.setPriceStep(0, keys.priceStep(event, prices));
+        return charge(event, slot, book, minute, wasTallied, isResend, draft);
     }
 
     private int markIn(Kept day, int event, int numberInPass, Pass pass, Draft draft) {

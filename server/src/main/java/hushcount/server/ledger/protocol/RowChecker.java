@@ -3,13 +3,14 @@ package hushcount.server.ledger.protocol;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.SampleAudit;
 import hushcount.privacy.Timetable;
+import hushcount.server.catalogue.PriceTables;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Outflow;
 import hushcount.wire.ByteReader;
-import hushcount.wire.SipLanes;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class RowChecker {
     private static final int[] IN_ORDER = IntStream.range(0, BLOCK).toArray();
 
     private final Genesis.HashKey countKey;
-    private final SipLanes hasher = new SipLanes(BLOCK);
+    private final RowHasher hasher;
     private final int[] starts = new int[BLOCK];
     private final int[] lengths = new int[BLOCK];
     private final long[] hashes = new long[BLOCK];
@@ -32,17 +33,25 @@ final class RowChecker {
     /** That of the last entry's calibration. Making it costs as much as checking a thousand rows. */
     private Map.@Nullable Entry<Calibration, SampleAudit> audit;
 
+    /** Those of the same calibration; null until this node has them. */
+    private @Nullable Prices prices;
+
     RowChecker(Genesis.HashKey countKey) {
         this.countKey = countKey;
+        hasher = new RowHasher(countKey, BLOCK);
         reservedKeys = new ReservedKey.Table(countKey);
     }
 
     /** @throws MismatchException if they disagree. Some rows may be in the outflow then, so it must not be used again. */
-    void pass(JudgedEntry.DayPart part, Calibration calibration, Outflow outflow) {
+    void pass(JudgedEntry.DayPart part, Calibration calibration, PriceTables tables, Outflow outflow) {
         if (audit == null || !audit.getKey().equals(calibration)) {
             audit = Map.entry(calibration, new SampleAudit(calibration));
+            prices = null;
         }
-        RowMatch match = new RowMatch(part, calibration, audit.getValue(), countKey.k0(), reservedKeys);
+        if (prices == null) {
+            prices = tables.pricesOf(calibration).orElse(null);
+        }
+        RowMatch match = new RowMatch(part, calibration, prices, audit.getValue(), countKey.k0(), reservedKeys);
         Rows rows = part.rows();
         ByteReader in = new ByteReader(rows.bytes(), rows.offset(), rows.length());
         boolean isErased = part.isErased();
@@ -55,7 +64,7 @@ final class RowChecker {
                 throw new MismatchException("it has rows of a minute that is sealed, or of another day");
             }
             int count = readBlock(in);
-            hasher.hash64(countKey.k0(), countKey.k1(), rows.bytes(), starts, lengths, count, hashes);
+            hasher.hash(rows.bytes(), starts, lengths, count, hashes);
             int minuteOfDay = Minutes.ofDay(minute);
             requireWatched(part, calibration, minuteOfDay, count);
             for (int row = 0; row < count && !isErased; row++) {

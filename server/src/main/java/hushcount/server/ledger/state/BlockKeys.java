@@ -4,6 +4,7 @@ import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.wire.ByteWriter;
@@ -45,6 +46,15 @@ public final class BlockKeys {
 
     /** Makes every event's keys. */
     public void make(CompiledDayRules book) {
+        make(book, book.keyCount());
+    }
+
+    /** The same for a judge whose rows are hashed later. Only the main keys get their hashes. */
+    public void makeForSlots(CompiledDayRules book) {
+        make(book, 1);
+    }
+
+    private void make(CompiledDayRules book, int hashedKeys) {
         int size = events.size();
         for (int key = 0; key < book.keyCount(); key++) {
             if (key == 0 && book.mainKeyIsAllValues()) {
@@ -52,7 +62,10 @@ public final class BlockKeys {
             } else {
                 encode(book, key, 0, size);
             }
-            hasher.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]);
+            if (key < hashedKeys) {
+                hasher.hash64(
+                        countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]);
+            }
         }
     }
 
@@ -130,6 +143,10 @@ public final class BlockKeys {
     public boolean isPreferred(int event, CompiledDayRules book) {
         return !book.preferences.isEmpty()
                 && book.preferences.contains(bytes.array(), starts[0][event], lengths[0][event]);
+    }
+
+    public int priceStep(int event, Prices prices) {
+        return prices.stepOf(bytes.array(), starts[0][event], lengths[0][event]);
     }
 
     void writeGroup(int event, CompiledDayRules book, ByteWriter out) {
