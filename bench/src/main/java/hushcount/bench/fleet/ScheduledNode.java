@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Runs one node through the program's launcher, and does to its process what a {@link RecoveryPlan} says. */
 final class ScheduledNode implements AutoCloseable {
-    private static final List<Integer> REPORTED_SECONDS = List.of(5, 10, 15, 30);
+    private static final List<Integer> REPORTED_SECONDS = List.of(5, 10, 15, 30, 45);
 
     private final String name;
     private final ProcessBuilder launch;

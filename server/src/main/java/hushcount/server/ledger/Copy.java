@@ -67,7 +67,7 @@ final class Copy implements FeedServer.Source {
         this.replica = replica;
         this.followedNanos = env.nanoTime();
         this.throttle = new Throttle(env);
-        this.proposer = new Proposer(env, replica, machine.logOn(replica), wakeLeader);
+        this.proposer = new Proposer(env, replica, machine.logOn(replica), () -> machine.isLarge() && machine.warmth() != Heirs.Warmth.WARM, wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
 

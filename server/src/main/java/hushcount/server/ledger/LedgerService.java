@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Urgency;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
@@ -97,7 +98,8 @@ public final class LedgerService implements AutoCloseable {
             LedgerLimits limits,
             PrometheusRegistry registry) {
 
-        upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
+        // Verdicts wait for it, since it renews the lease and gives a new leader its memory.
+ upkeep = new Worker(env, "ledger-upkeep", Urgency.VERDICT, this::keepUp);
 
         this.env = env;
         self = peers.self();

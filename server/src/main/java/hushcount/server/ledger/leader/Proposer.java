@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.state.DayRules;
@@ -36,7 +37,10 @@ public final class Proposer {
     /** All that a seal can ever wait behind. */
     private static final int MOST_IN_FLIGHT = 3;
 
-    /** How long a part may wait for the log. */
+    /** A seal passes these. */
+ private static final int MOST_WAITING_FOR_SLOTS = 24;
+
+ /** How long a part may wait for the log. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** From a part's arrival. Just within a producer's time-out, since giving up on a logged part has it logged twice. */
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(7);
@@ -66,11 +70,14 @@ public final class Proposer {
     public interface Log {
         /** Completes once all that is committed, with the verdicts of each batch. Fails as {@link Replica#propose} does. */
         CompletableFuture<List<Verdicts>> add(Entry entry);
+
+ 
     }
 
     private final Environment env;
     private final Replica replica;
     private final Log log;
+ private final BooleanSupplier isOpeningSlots;
     private final Runnable wake;
     private final Backlog backlog = new Backlog();
     private final Pace pace;
@@ -80,7 +87,7 @@ public final class Proposer {
     private volatile long easeNanos;
 
     /** Runs {@code wake} when {@link #lead} has new work. */
-    public Proposer(Environment env, Replica replica, Log log, Runnable wake) {
+    public Proposer(Environment env, Replica replica, Log log, BooleanSupplier isOpeningSlots, Runnable wake) { this.isOpeningSlots = isOpeningSlots;
         this.log = log;
         this.env = env;
         pace = new Pace(env.nanoTime());
@@ -138,7 +145,7 @@ public final class Proposer {
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean owesTime =
                 minute > committed.openMinute() || orders.awaitedMillis() > committed.timeMillis() || !news.isEmpty();
-        boolean pacing = backlog.bytes() > 0 && inFlight.get() == 0;
+        boolean pacing = backlog.bytes() > 0 && maySendSmallEntry();
         return Math.min(
                 owesTime ? Math.min(untilSeal, RETRY_NANOS) : untilSeal, pacing ? pace.untilNext(now) : Long.MAX_VALUE);
     }
@@ -176,10 +183,15 @@ public final class Proposer {
         int waiting = backlog.bytes();
         return waiting >= FULL_ENTRY_BYTES
                 ? inFlight.get() < MOST_IN_FLIGHT
-                : waiting > 0 && inFlight.get() == 0 && pace.untilNext(now) <= 0;
+                : waiting > 0 && maySendSmallEntry() && pace.untilNext(now) <= 0;
     }
 
-    private static Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
+    /** Parts that stayed here while slots open would be refused, and their producers would then pause for seconds. */
+ private boolean maySendSmallEntry() {
+   return inFlight.get() == 0 || (inFlight.get() < MOST_WAITING_FOR_SLOTS && isOpeningSlots.getAsBoolean());
+ }
+
+ private static Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
         return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, Entry.NO_SALT);
     }
 

@@ -39,11 +39,12 @@ class ProposerTest {
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
-    private final Replica replica = replicaThatNeverCommits();
+    private boolean isOpeningSlots;
+ private final Replica replica = replicaThatNeverCommits();
     private final Proposer proposer = new Proposer(
             Environment.SYSTEM,
             replica,
-            entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+            entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer), () -> this.isOpeningSlots,
             () -> {});
 
     @Test
@@ -89,7 +90,16 @@ class ProposerTest {
     }
 
     @Test
-    void aSealOvertakesAFullQueue() {
+ void partsWaitForTheirSlotsTogether() {
+   isOpeningSlots = true;
+   for (int part = 0; part < 3; part++) {
+     var _ = proposer.submit(batch(1, user -> user));
+     lead(T0);
+   }
+   assertThat(entries).hasSize(3);
+ }
+
+ @Test void aSealOvertakesAFullQueue() {
         EventBatch batch = batch(10_000, user -> user);
         int accepted = 0;
         while (!proposer.submit(batch).isDone()) {
