@@ -17,8 +17,8 @@ final class NodeSizes {
     private static final double SMALLEST = 1.0 / 8;
     private static final double LARGEST = 16;
 
-    /** Moving copies for a smaller difference in speed would mostly fill the faster nodes' memory. */
- private static final double LEAST_SLOWNESS = 1.5;
+    /** A node within this factor of the median counts as equal to it, since moves and finer shards have their own cost. */
+ private static final double LEAST_DIFFERENCE = 1.75;
 
  private final Map<String, Double> sizes = new HashMap<>();
 
@@ -26,7 +26,7 @@ final class NodeSizes {
         double usualNanos = median(reports.stream().mapToDouble(report -> (double) report.machine().workNanos()).filter(nanos -> nanos > 0));
  limitBy(reports, report -> {
    double slowness = report.machine().workNanos() / usualNanos;
-   return report.machine().processors() / (slowness >= LEAST_SLOWNESS ? slowness : 1);
+   return report.machine().processors() / (slowness > 0 ? slowness : 1);
  });
         limitBy(reports, report -> report.memory().shareBytes());
         limitBy(reports, report -> report.machine().diskBytes());
@@ -49,8 +49,8 @@ final class NodeSizes {
    return sorted.length == 0 ? 1 : sorted[(sorted.length - 1) / 2];
  }
 
- /** To a power of the square root of two, so that machines of one kind count as equal though their figures differ a little. */
+ /** To a power of the square root of two, so that machines of one kind get one size though their figures differ a little. */
     private static double rounded(double ratio) {
-        return Math.pow(2, Math.round(2 * Math.log(ratio) / Math.log(2)) / 2.0);
+        return Math.max(ratio, 1 / ratio) < LEAST_DIFFERENCE ? 1 : Math.pow(2, Math.round(2 * Math.log(ratio) / Math.log(2)) / 2.0);
     }
 }

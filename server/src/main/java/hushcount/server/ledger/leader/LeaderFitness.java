@@ -44,7 +44,10 @@ public final class LeaderFitness {
     /** A node gives away or takes one lead in this time, since its load does not show a hand-over that is under way. */
     private static final Duration HAND_OVER = Duration.ofSeconds(2);
 
-    /** A copy whose slots must take turns can give no relief. */
+    /** A node that has restarted gets its large shards back one by one, since it has yet to compile the code that judges. */
+ private static final Duration RETURN_GAP = Duration.ofSeconds(4);
+
+ /** A copy whose slots must take turns can give no relief. */
     private static final Duration NEVER = Duration.ofDays(1);
 
     /** Most strain passes sooner, such as that of a takeover, and opening the shard on another node would only add to it. */
@@ -63,7 +66,8 @@ public final class LeaderFitness {
     private final Supplier<LeadLoad> load;
     private final AtomicInteger turns = new AtomicInteger();
     private volatile Promise promised = new Promise(0, 0, 0);
-    private volatile long strainedNanos;
+    private volatile Promise returned = new Promise(0, 0, 0);
+ private volatile long strainedNanos;
     private volatile long relievedNanos;
     private volatile long restNanos;
 
@@ -81,7 +85,7 @@ public final class LeaderFitness {
             double shardShare,
             double askersLedShare) {}
 
-    /** The last relief that this node agreed to give. */
+    /** A lead that this node agreed to take. No shard has the id 0. */
     private record Promise(int shard, double shardShare, long atNanos) {}
 
     /** The function gives this node's replica of a shard. */
@@ -207,8 +211,7 @@ public final class LeaderFitness {
                 Double.longBitsToDouble(in.readLong()));
         boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);
         if (accepts && terms.shardShare > 0) {
-            promised = new Promise(shard, terms.shardShare, clock.nanoTime());
-        }
+            promised = new Promise(shard, terms.shardShare, clock.nanoTime()); } else if (accepts && !terms.urgent && needsWarming(shard)) { returned = new Promise(shard, 0, clock.nanoTime()); }
         return new ByteWriter().writeBoolean(accepts).toByteArray();
     }
 
@@ -216,7 +219,9 @@ public final class LeaderFitness {
         long now = clock.nanoTime();
         boolean rested = now - relievedNanos >= Math.max(restNanos, terms.rest.toNanos()) && isAtEase();
         if (terms.shardShare == 0) {
-            return rested || terms.urgent;
+            Promise latest = returned;
+ boolean hasJustTakenOne = latest.shard != 0 && latest.shard != shard && now - latest.atNanos < RETURN_GAP.toNanos();
+ return (rested && !hasJustTakenOne) || terms.urgent;
         }
         Promise last = promised;
         boolean isComing = last.shardShare > 0 && last.shard != shard && now - last.atNanos < HAND_OVER.toNanos();
