@@ -74,7 +74,11 @@ record RecoveryWatch(Nodes nodes) {
     private static String describe(Api node) {
         return Nodes.tryOnce(node, api -> api.get("/metrics"))
                 .map(page -> new Gauges(List.of(page.body())))
-                .map(gauges -> "%.0f leads %.0f busy %s MB".formatted( gauges.of("ledger_shards_led").sum(), gauges.of("ledger_batches_total{outcome=\"busy\"}").sum(),
+                .map(gauges -> "%.0f leads %.0f busy %s MB"
+                        .formatted(
+                                gauges.of("ledger_shards_led").sum(),
+                                gauges.of("ledger_batches_total{outcome=\"busy\"}")
+                                        .sum(),
                                 TRACED_BYTES.stream()
                                         .map(name -> "%.0f"
                                                 .formatted(gauges.of(name + "_bytes")

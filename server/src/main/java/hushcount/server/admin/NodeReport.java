@@ -34,12 +34,12 @@ public record NodeReport(
         List<CounterCopy> counters,
         @Nullable FailedAudit failedAudit) {
     /**
- * What the node has to work with, beside its memory.
- *
- * @param diskBytes of its whole disk or quota
- * @param workNanos what one core takes for a fixed piece of work; 0 until that is measured
- */
- public record Machine(int processors, long diskBytes, long workNanos) {
+     * What the node has to work with, beside its memory.
+     *
+     * @param diskBytes of its whole disk or quota
+     * @param workNanos what one core takes for a fixed piece of work; 0 until that is measured
+     */
+    public record Machine(int processors, long diskBytes, long workNanos) {
         /** One core and 32 GiB of disk. */
         public static final Machine SMALL = new Machine(1, 32L << 30, 0);
     }

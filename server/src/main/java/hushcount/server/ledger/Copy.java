@@ -67,7 +67,12 @@ final class Copy implements FeedServer.Source {
         this.replica = replica;
         this.followedNanos = env.nanoTime();
         this.throttle = new Throttle(env);
-        this.proposer = new Proposer(env, replica, machine.logOn(replica), () -> machine.isLarge() && machine.warmth() != Heirs.Warmth.WARM, wakeLeader);
+        this.proposer = new Proposer(
+                env,
+                replica,
+                machine.logOn(replica),
+                () -> machine.isLarge() && machine.warmth() != Heirs.Warmth.WARM,
+                wakeLeader);
         this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
 
@@ -154,17 +159,19 @@ final class Copy implements FeedServer.Source {
     }
 
     /** The last snapshot holds on to them. The next is due only after more log, for which a disk that the rows have filled has no room. */
- void freeTrimmedRows() {
-   if (!outbox().asksForSnapshot(machine.imageBytes())) { return; }
-   if (outbox().snapshotHoldsExpiredRows()) {
-     replica.snapshotSoon();
-   } else {
-     // This comes every few minutes under load, and a member that is restarting must still find its entries.
-     replica.renewSnapshot();
-   }
- }
+    void freeTrimmedRows() {
+        if (!outbox().asksForSnapshot(machine.imageBytes())) {
+            return;
+        }
+        if (outbox().snapshotHoldsExpiredRows()) {
+            replica.snapshotSoon();
+        } else {
+            // This comes every few minutes under load, and a member that is restarting must still find its entries.
+            replica.renewSnapshot();
+        }
+    }
 
- CopyBacklog backlog() {
+    CopyBacklog backlog() {
         return machine.backlog(machine.keepsStateInFiles() ? replica.unappliedBytes() : 0);
     }
 

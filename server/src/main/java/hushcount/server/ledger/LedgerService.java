@@ -1,7 +1,7 @@
 package hushcount.server.ledger;
 
-import hushcount.env.Urgency;
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
@@ -99,7 +99,7 @@ public final class LedgerService implements AutoCloseable {
             PrometheusRegistry registry) {
 
         // Verdicts wait for it, since it renews the lease and gives a new leader its memory.
- upkeep = new Worker(env, "ledger-upkeep", Urgency.VERDICT, this::keepUp);
+        upkeep = new Worker(env, "ledger-upkeep", Urgency.VERDICT, this::keepUp);
 
         this.env = env;
         self = peers.self();

@@ -65,7 +65,7 @@ public final class Services implements AutoCloseable {
     private final SampledClock wallClock;
     private final int processors;
     private final DiskProbe diskProbe;
- private final SpeedProbe speedProbe;
+    private final SpeedProbe speedProbe;
     private final FoundingPermit permit;
     final FolderLevel folder;
     final RosterKeeper rosters;
@@ -107,10 +107,10 @@ public final class Services implements AutoCloseable {
         disk = DiskGuard.of(data);
         processors = env.processors();
         speedProbe = new SpeedProbe(env, data.resolve("speed"));
- diskProbe = new DiskProbe(env, data.resolve("probe"));
+        diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
- running.keep(new Worker(env, "speed-probe", speedProbe::probe)).start();
+            running.keep(new Worker(env, "speed-probe", speedProbe::probe)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);

@@ -57,7 +57,8 @@ final class SpeedProbe {
             long median = sampleNanos[SAMPLES / 2];
             if ((double) Math.max(median, workNanos) > LEAST_CHANGE * Math.min(median, workNanos)) {
                 workNanos = median;
-                AtomicFile.write(file, FORMAT, new ByteWriter().writeLong(median).toByteArray());
+                AtomicFile.write(
+                        file, FORMAT, new ByteWriter().writeLong(median).toByteArray());
             }
         }
         return GAP;

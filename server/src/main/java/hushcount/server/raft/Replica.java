@@ -46,9 +46,11 @@ public interface Replica {
     void snapshotSoon();
 
     /** Asks for a snapshot, but keeps the entries that an absent member would need, as after one that fell due by itself. */
- default void renewSnapshot() { snapshotSoon(); }
+    default void renewSnapshot() {
+        snapshotSoon();
+    }
 
- /** For a disk that is short of room: asks for a snapshot if the log has reached a quarter of its usual limit. */
+    /** For a disk that is short of room: asks for a snapshot if the log has reached a quarter of its usual limit. */
     void shortenLog();
 
     /**

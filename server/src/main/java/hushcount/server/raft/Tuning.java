@@ -65,9 +65,11 @@ public record Tuning(Duration electionTimeout, long leastLogBytes, Duration catc
     }
 
     /** How much longer than the catch-up window a log may be kept for a member that would otherwise have to copy large files. */
- public Duration longestAbsence() { return Duration.ofMinutes(15); }
+    public Duration longestAbsence() {
+        return Duration.ofMinutes(15);
+    }
 
- /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
+    /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
     public Duration purgeDelay() {
         return electionTimeout.multipliedBy(3);
     }

@@ -90,9 +90,9 @@ public final class PaperCluster {
     public final Map<String, Integer> sizes = new HashMap<>();
 
     /** For each node named, the time for a piece of work that takes the others 100 ns. */
- public final Map<String, Long> workNanos = new HashMap<>();
+    public final Map<String, Long> workNanos = new HashMap<>();
 
-/** What each counter copy takes of that memory. */
+    /** What each counter copy takes of that memory. */
     public long counterCopyBytes;
 
     /** For each node named, the disk that its ledger copies may take in all. The others have plenty. */

@@ -20,7 +20,8 @@ class SpeedProbeTest implements Clock {
 
         assertThat(afterHalfAnHour(probe, _ -> 100)).isEqualTo(100);
         assertThat(afterHalfAnHour(probe, _ -> 120)).isEqualTo(100);
-        assertThat(afterHalfAnHour(probe, sample -> sample % 3 == 0 ? 5000 : 100)).isEqualTo(100);
+        assertThat(afterHalfAnHour(probe, sample -> sample % 3 == 0 ? 5000 : 100))
+                .isEqualTo(100);
         assertThat(afterHalfAnHour(probe, _ -> 200)).isEqualTo(200);
         assertThat(new SpeedProbe(this, folder.resolve("speed")).workNanos()).isEqualTo(200);
     }

@@ -1,11 +1,11 @@
 package hushcount.server.control.placement;
 
-import java.util.stream.DoubleStream;
 import hushcount.server.admin.NodeReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /**
  * How much each node can bear, where the cluster's median node counts as 1. A shard needs processor time, memory and disk, so the
@@ -18,16 +18,18 @@ final class NodeSizes {
     private static final double LARGEST = 16;
 
     /** A node within this factor of the median counts as equal to it, since moves and finer shards have their own cost. */
- private static final double LEAST_DIFFERENCE = 1.75;
+    private static final double LEAST_DIFFERENCE = 1.75;
 
- private final Map<String, Double> sizes = new HashMap<>();
+    private final Map<String, Double> sizes = new HashMap<>();
 
     NodeSizes(List<NodeReport> reports) {
-        double usualNanos = median(reports.stream().mapToDouble(report -> (double) report.machine().workNanos()).filter(nanos -> nanos > 0));
- limitBy(reports, report -> {
-   double slowness = report.machine().workNanos() / usualNanos;
-   return report.machine().processors() / (slowness > 0 ? slowness : 1);
- });
+        double usualNanos = median(reports.stream()
+                .mapToDouble(report -> (double) report.machine().workNanos())
+                .filter(nanos -> nanos > 0));
+        limitBy(reports, report -> {
+            double slowness = report.machine().workNanos() / usualNanos;
+            return report.machine().processors() / (slowness > 0 ? slowness : 1);
+        });
         limitBy(reports, report -> report.memory().shareBytes());
         limitBy(reports, report -> report.machine().diskBytes());
     }
@@ -45,12 +47,14 @@ final class NodeSizes {
     }
 
     private static double median(DoubleStream values) {
-   double[] sorted = values.sorted().toArray();
-   return sorted.length == 0 ? 1 : sorted[(sorted.length - 1) / 2];
- }
+        double[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? 1 : sorted[(sorted.length - 1) / 2];
+    }
 
- /** To a power of the square root of two, so that machines of one kind get one size though their figures differ a little. */
+    /** To a power of the square root of two, so that machines of one kind get one size though their figures differ a little. */
     private static double rounded(double ratio) {
-        return Math.max(ratio, 1 / ratio) < LEAST_DIFFERENCE ? 1 : Math.pow(2, Math.round(2 * Math.log(ratio) / Math.log(2)) / 2.0);
+        return Math.max(ratio, 1 / ratio) < LEAST_DIFFERENCE
+                ? 1
+                : Math.pow(2, Math.round(2 * Math.log(ratio) / Math.log(2)) / 2.0);
     }
 }

@@ -251,17 +251,21 @@ public final class Planner {
     }
 
     /**
- * Whole shards move first. That relieves the old nodes at once, and keeps hundreds of children off them. Only a small node's
- * are cut first, so that what it gives up is spread over many.
- */
- private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
-   LedgerShard cut = smallestSizeIn(shard) < 1 ? splitIfDue(shard) : shard;
-   return cut.splitChild() != 0 ? cut : mover.balance(shard.placement(), cargo(shard)).map(shard::with).orElseGet(() -> splitIfDue(shard));
- }
+     * Whole shards move first. That relieves the old nodes at once, and keeps hundreds of children off them. Only a small node's
+     * are cut first, so that what it gives up is spread over many.
+     */
+    private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
+        LedgerShard cut = smallestSizeIn(shard) < 1 ? splitIfDue(shard) : shard;
+        return cut.splitChild() != 0
+                ? cut
+                : mover.balance(shard.placement(), cargo(shard))
+                        .map(shard::with)
+                        .orElseGet(() -> splitIfDue(shard));
+    }
 
- private LedgerShard splitIfDue(LedgerShard shard) {
- Cargo cargo = cargo(shard);
- List<String> members = shard.placement().members();
+    private LedgerShard splitIfDue(LedgerShard shard) {
+        Cargo cargo = cargo(shard);
+        List<String> members = shard.placement().members();
         // The halves share their files, and need room for their own until both have rewritten them.
         if (!(isTooWide(shard) || isTooLarge(shard))
                 || splitting >= MOST_SPLITS
@@ -301,13 +305,14 @@ public final class Planner {
 
     /** How many times the even share of its smallest node a shard owns of the listeners. */
     private double evenSharesOf(LedgerShard shard) {
-        return shard.share()
-                * allSizes / smallestSizeIn(shard); }
+        return shard.share() * allSizes / smallestSizeIn(shard);
+    }
 
- private double smallestSizeIn(LedgerShard shard) { return shard.placement().members().stream()
-                        .mapToDouble(pool.sizes()::of)
-                        .min()
-                        .orElse(1);
+    private double smallestSizeIn(LedgerShard shard) {
+        return shard.placement().members().stream()
+                .mapToDouble(pool.sizes()::of)
+                .min()
+                .orElse(1);
     }
 
     private double widestShare() {

@@ -45,9 +45,9 @@ public final class LeaderFitness {
     private static final Duration HAND_OVER = Duration.ofSeconds(2);
 
     /** A node that has restarted gets its large shards back one by one, since it has yet to compile the code that judges. */
- private static final Duration RETURN_GAP = Duration.ofSeconds(4);
+    private static final Duration RETURN_GAP = Duration.ofSeconds(4);
 
- /** A copy whose slots must take turns can give no relief. */
+    /** A copy whose slots must take turns can give no relief. */
     private static final Duration NEVER = Duration.ofDays(1);
 
     /** Most strain passes sooner, such as that of a takeover, and opening the shard on another node would only add to it. */
@@ -67,7 +67,7 @@ public final class LeaderFitness {
     private final AtomicInteger turns = new AtomicInteger();
     private volatile Promise promised = new Promise(0, 0, 0);
     private volatile Promise returned = new Promise(0, 0, 0);
- private volatile long strainedNanos;
+    private volatile long strainedNanos;
     private volatile long relievedNanos;
     private volatile long restNanos;
 
@@ -211,7 +211,10 @@ public final class LeaderFitness {
                 Double.longBitsToDouble(in.readLong()));
         boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);
         if (accepts && terms.shardShare > 0) {
-            promised = new Promise(shard, terms.shardShare, clock.nanoTime()); } else if (accepts && !terms.urgent && needsWarming(shard)) { returned = new Promise(shard, 0, clock.nanoTime()); }
+            promised = new Promise(shard, terms.shardShare, clock.nanoTime());
+        } else if (accepts && !terms.urgent && needsWarming(shard)) {
+            returned = new Promise(shard, 0, clock.nanoTime());
+        }
         return new ByteWriter().writeBoolean(accepts).toByteArray();
     }
 
@@ -220,8 +223,9 @@ public final class LeaderFitness {
         boolean rested = now - relievedNanos >= Math.max(restNanos, terms.rest.toNanos()) && isAtEase();
         if (terms.shardShare == 0) {
             Promise latest = returned;
- boolean hasJustTakenOne = latest.shard != 0 && latest.shard != shard && now - latest.atNanos < RETURN_GAP.toNanos();
- return (rested && !hasJustTakenOne) || terms.urgent;
+            boolean hasJustTakenOne =
+                    latest.shard != 0 && latest.shard != shard && now - latest.atNanos < RETURN_GAP.toNanos();
+            return (rested && !hasJustTakenOne) || terms.urgent;
         }
         Promise last = promised;
         boolean isComing = last.shardShare > 0 && last.shard != shard && now - last.atNanos < HAND_OVER.toNanos();

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.state.DayRules;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +38,9 @@ public final class Proposer {
     private static final int MOST_IN_FLIGHT = 3;
 
     /** A seal passes these. */
- private static final int MOST_WAITING_FOR_SLOTS = 24;
+    private static final int MOST_WAITING_FOR_SLOTS = 24;
 
- /** How long a part may wait for the log. */
+    /** How long a part may wait for the log. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** From a part's arrival. Just within a producer's time-out, since giving up on a logged part has it logged twice. */
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(7);
@@ -70,14 +70,12 @@ public final class Proposer {
     public interface Log {
         /** Completes once all that is committed, with the verdicts of each batch. Fails as {@link Replica#propose} does. */
         CompletableFuture<List<Verdicts>> add(Entry entry);
-
- 
     }
 
     private final Environment env;
     private final Replica replica;
     private final Log log;
- private final BooleanSupplier isOpeningSlots;
+    private final BooleanSupplier isOpeningSlots;
     private final Runnable wake;
     private final Backlog backlog = new Backlog();
     private final Pace pace;
@@ -87,7 +85,8 @@ public final class Proposer {
     private volatile long easeNanos;
 
     /** Runs {@code wake} when {@link #lead} has new work. */
-    public Proposer(Environment env, Replica replica, Log log, BooleanSupplier isOpeningSlots, Runnable wake) { this.isOpeningSlots = isOpeningSlots;
+    public Proposer(Environment env, Replica replica, Log log, BooleanSupplier isOpeningSlots, Runnable wake) {
+        this.isOpeningSlots = isOpeningSlots;
         this.log = log;
         this.env = env;
         pace = new Pace(env.nanoTime());
@@ -187,11 +186,11 @@ public final class Proposer {
     }
 
     /** Parts that stayed here while slots open would be refused, and their producers would then pause for seconds. */
- private boolean maySendSmallEntry() {
-   return inFlight.get() == 0 || (inFlight.get() < MOST_WAITING_FOR_SLOTS && isOpeningSlots.getAsBoolean());
- }
+    private boolean maySendSmallEntry() {
+        return inFlight.get() == 0 || (inFlight.get() < MOST_WAITING_FOR_SLOTS && isOpeningSlots.getAsBoolean());
+    }
 
- private static Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
+    private static Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
         return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, Entry.NO_SALT);
     }
 

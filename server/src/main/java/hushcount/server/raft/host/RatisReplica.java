@@ -134,10 +134,12 @@ final class RatisReplica implements Replica {
     }
 
     @Override
- public void renewSnapshot() { parts.snapshotter().renew(); }
+    public void renewSnapshot() {
+        parts.snapshotter().renew();
+    }
 
- @Override
- public void shortenLog() {
+    @Override
+    public void shortenLog() {
         parts.snapshotter().hurry();
     }
 

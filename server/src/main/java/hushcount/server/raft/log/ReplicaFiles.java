@@ -46,7 +46,7 @@ public final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
     static final String SNAPSHOT = "snapshot-";
 
- private volatile boolean isFetching;
+    private volatile boolean isFetching;
 
     private final Path directory;
     private final IntactMark mark;
@@ -162,9 +162,11 @@ public final class ReplicaFiles {
     }
 
     /** Meanwhile the replica's own snapshots leave the files of the copy alone. */
- void noteFetching(boolean isUnderWay) { isFetching = isUnderWay; }
+    void noteFetching(boolean isUnderWay) {
+        isFetching = isUnderWay;
+    }
 
- Path fetched() {
+    Path fetched() {
         return directory.resolve("fetched");
     }
 
@@ -292,7 +294,9 @@ public final class ReplicaFiles {
             stateFileCheck.noteCopied();
         }
         deleteOtherSnapshots();
- if (!isFetching) { Directories.deleteTree(fetched()); }
+        if (!isFetching) {
+            Directories.deleteTree(fetched());
+        }
     }
 
     /** The new snapshot is later in Raft's order, but may have a lower index. */

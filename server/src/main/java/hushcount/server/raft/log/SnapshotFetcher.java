@@ -58,17 +58,22 @@ public final class SnapshotFetcher {
         Offered offer = offered.getAndSet(null);
         if (offer != null && offer.index() > coveredIndex) {
             long heldBytes;
- try {
-   // On this thread, since it also writes the replica's own snapshots, and a folder that vanishes ends a walk.
-   heldBytes = Directories.filesUnder(files.directory()).stream()
-      .filter(file -> !file.startsWith(files.incoming()))
-      .mapToLong(file -> file.toFile().length()).sum();
- } catch (IOException e) {
-   LOGGER.warn("Group {} could not list its files, and waits for the next offer of a snapshot: {}", groupId, e.toString());
-   return false;
- }
- arrived = false;
- files.noteFetching(true);
+            try {
+                // On this thread, since it also writes the replica's own snapshots, and a folder that vanishes ends a
+                // walk.
+                heldBytes = Directories.filesUnder(files.directory()).stream()
+                        .filter(file -> !file.startsWith(files.incoming()))
+                        .mapToLong(file -> file.toFile().length())
+                        .sum();
+            } catch (IOException e) {
+                LOGGER.warn(
+                        "Group {} could not list its files, and waits for the next offer of a snapshot: {}",
+                        groupId,
+                        e.toString());
+                return false;
+            }
+            arrived = false;
+            files.noteFetching(true);
             copying = Thread.ofPlatform()
                     .daemon()
                     .name("raft-" + groupId + "-fetch")
@@ -88,7 +93,6 @@ public final class SnapshotFetcher {
     private void fetch(Offered offer, long heldBytes) {
         try {
             Directories.deleteTree(files.incoming());
-            
 
             Refused last = refused;
             if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
@@ -115,7 +119,7 @@ public final class SnapshotFetcher {
             LOGGER.warn("Group {} could not copy the snapshot of {}: {}", groupId, offer.node(), e.toString());
         } finally {
             files.noteFetching(false);
- machine.copyEnded();
+            machine.copyEnded();
         }
     }
 }

@@ -74,8 +74,8 @@ public final class Backlog {
     private CompletableFuture<Boolean> isAwaited() {
         long own = weight();
         // Loading from files and applying to them cost far less than the leader's judging. A takeover would wait for
- // whatever was put off, and a copy that falls behind the leader's log must fetch all its files.
- if (own > MOST_PUT_OFF_BYTES && own != ENDLESS && run.driver().keepsStateInFiles()) {
+        // whatever was put off, and a copy that falls behind the leader's log must fetch all its files.
+        if (own > MOST_PUT_OFF_BYTES && own != ENDLESS && run.driver().keepsStateInFiles()) {
             return CompletableFuture.completedFuture(true);
         }
         boolean keepsUp = run.driver().decides()

@@ -42,7 +42,7 @@ public final class Snapshotter {
     private final Counter written;
     private volatile boolean requested;
     private volatile boolean renewalRequested;
- private volatile boolean hurried;
+    private volatile boolean hurried;
     private volatile boolean segmentMustClose;
     /** Until a snapshot says so in its label. */
     private final AtomicBoolean erasureRequested = new AtomicBoolean();
@@ -79,9 +79,11 @@ public final class Snapshotter {
     }
 
     /** Asks for a routine snapshot. */
- public void renew() { renewalRequested = true; }
+    public void renew() {
+        renewalRequested = true;
+    }
 
- /** Also gets rid of the entries in the open segment. */
+    /** Also gets rid of the entries in the open segment. */
     public void requestErasure() {
         segmentMustClose = true;
         erasureRequested.set(true);
@@ -130,7 +132,8 @@ public final class Snapshotter {
         purgeWhatIsDue(run.log());
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
-        if ((requested || renewalRequested
+        if ((requested
+                        || renewalRequested
                         || (driver.keepsStateInFiles()
                                 ? areLinksDue(logWeight)
                                 : isDue(logWeight, limit.snapshotBytes())))
@@ -207,7 +210,9 @@ public final class Snapshotter {
         OptionalLong due = purges.stream()
                 .filter(purge -> hurried
                         || (System.nanoTime() - purge.dueNanos() >= 0
-                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()) || System.nanoTime() - purge.dueNanos() >= tuning.longestAbsence().toNanos())
+                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes())
+                        || System.nanoTime() - purge.dueNanos()
+                                >= tuning.longestAbsence().toNanos())
                 .mapToLong(Purge::index)
                 .max();
         if (due.isPresent()) {
@@ -238,7 +243,8 @@ public final class Snapshotter {
 
     private void writeAsAsked(MachineDriver driver) throws IOException {
         boolean routine = !requested && !hurried && !isErasing();
-        requested = false; renewalRequested = false;
+        requested = false;
+        renewalRequested = false;
         hurried = false;
         try {
             write(driver, routine);

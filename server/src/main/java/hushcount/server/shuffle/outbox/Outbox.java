@@ -266,9 +266,11 @@ public final class Outbox implements AutoCloseable {
         return true;
     }
 
-    public synchronized boolean snapshotHoldsExpiredRows() { return firstMinuteOnlyInSnapshot < firstRetainedMinute; }
+    public synchronized boolean snapshotHoldsExpiredRows() {
+        return firstMinuteOnlyInSnapshot < firstRetainedMinute;
+    }
 
- /** Whether a read from this cursor would wait for the disk. */
+    /** Whether a read from this cursor would wait for the disk. */
     public boolean isOnDisk(Cursor from) {
         Chain known = chain;
         Map.Entry<Long, ChunkSegment> holder = known.segments().floorEntry(from.seq());

@@ -195,16 +195,17 @@ class PlacementReconcilerTest {
     }
 
     @Test
- void largeShardsReturnOneByOne() {
-   warmth = Heirs.Warmth.WARM;
-   assertThat(a.isFit("c", 1, 100, Duration.ZERO).join()).isTrue();
-   assertThat(a.isFit("c", 2, 100, Duration.ZERO).join()).isFalse();
+    void largeShardsReturnOneByOne() {
+        warmth = Heirs.Warmth.WARM;
+        assertThat(a.isFit("c", 1, 100, Duration.ZERO).join()).isTrue();
+        assertThat(a.isFit("c", 2, 100, Duration.ZERO).join()).isFalse();
 
-   clock.nanos = Duration.ofSeconds(5).toNanos();
-   assertThat(a.isFit("c", 2, 100, Duration.ZERO).join()).isTrue();
- }
+        clock.nanos = Duration.ofSeconds(5).toNanos();
+        assertThat(a.isFit("c", 2, 100, Duration.ZERO).join()).isTrue();
+    }
 
- @Test void oneThatStaysChangesTheMembersAtAnyTime() {
+    @Test
+    void oneThatStaysChangesTheMembersAtAnyTime() {
         new PlacementReconciler(Environment.SYSTEM, replica(0), b).tend(SHARD, at(58_000));
         assertThat(commands).containsExactly("changeMembers [a, b, c]");
     }

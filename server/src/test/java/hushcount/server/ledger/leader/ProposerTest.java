@@ -40,11 +40,12 @@ class ProposerTest {
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     private boolean isOpeningSlots;
- private final Replica replica = replicaThatNeverCommits();
+    private final Replica replica = replicaThatNeverCommits();
     private final Proposer proposer = new Proposer(
             Environment.SYSTEM,
             replica,
-            entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer), () -> this.isOpeningSlots,
+            entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+            () -> this.isOpeningSlots,
             () -> {});
 
     @Test
@@ -90,16 +91,17 @@ class ProposerTest {
     }
 
     @Test
- void partsWaitForTheirSlotsTogether() {
-   isOpeningSlots = true;
-   for (int part = 0; part < 3; part++) {
-     var _ = proposer.submit(batch(1, user -> user));
-     lead(T0);
-   }
-   assertThat(entries).hasSize(3);
- }
+    void partsWaitForTheirSlotsTogether() {
+        isOpeningSlots = true;
+        for (int part = 0; part < 3; part++) {
+            var _ = proposer.submit(batch(1, user -> user));
+            lead(T0);
+        }
+        assertThat(entries).hasSize(3);
+    }
 
- @Test void aSealOvertakesAFullQueue() {
+    @Test
+    void aSealOvertakesAFullQueue() {
         EventBatch batch = batch(10_000, user -> user);
         int accepted = 0;
         while (!proposer.submit(batch).isDone()) {

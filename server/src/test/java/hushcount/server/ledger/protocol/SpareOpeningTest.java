@@ -1,10 +1,10 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.fixtures.KnownBug;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures;
@@ -26,7 +26,7 @@ class SpareOpeningTest implements Request.Reply {
 
     private final Deque<byte[]> proposed = new ArrayDeque<>();
     private int events;
- private boolean hasVerdict;
+    private boolean hasVerdict;
 
     @Test
     void aFollowerOpensOneSlotAtATimeAndGivesUpAnOpeningThatFallsFarBehind(@TempDir Path directory) throws IOException {
@@ -56,37 +56,40 @@ class SpareOpeningTest implements Request.Reply {
     }
 
     /** Time passes here only as reads are let through. */
- @Test
- @KnownBug(ids = "H20", shownBy = "slots that one event waits for")
- void aColdLeadersFirstVerdictDoesNotWaitForAllItsListeners(@TempDir Path directory) throws IOException {
-   try (var leader = copyIn(directory.resolve("leader"));
-        var heir = copyIn(directory.resolve("heir"))) {
-     heir.allowance = 0;
-     while (events < 300) {
-       countOne(leader, heir);
-       heir.tendFiles();
-     }
-     heir.allowance = Long.MAX_VALUE / 4;
+    @Test
+    @KnownBug(ids = "H20", shownBy = "slots that one event waits for")
+    void aColdLeadersFirstVerdictDoesNotWaitForAllItsListeners(@TempDir Path directory) throws IOException {
+        try (var leader = copyIn(directory.resolve("leader"));
+                var heir = copyIn(directory.resolve("heir"))) {
+            heir.allowance = 0;
+            while (events < 300) {
+                countOne(leader, heir);
+                heir.tendFiles();
+            }
+            heir.allowance = Long.MAX_VALUE / 4;
 
-     assertThat(countOne(heir, leader)).as("slots that one event waits for").isLessThanOrEqualTo(2);
-   }
- }
+            assertThat(countOne(heir, leader))
+                    .as("slots that one event waits for")
+                    .isLessThanOrEqualTo(2);
+        }
+    }
 
- private SimulatedCopy copyIn(Path directory) throws IOException {
+    private SimulatedCopy copyIn(Path directory) throws IOException {
         return new SimulatedCopy(
                 directory, Fixtures.origin(NOON, 0), (_, _, entry) -> proposed.add(entry), new SplittableRandom(1));
     }
 
     /** The follower's reads get no turn. Returns the leader's reads before the verdict. */
- private int countOne(SimulatedCopy leader, SimulatedCopy follower) {
+    private int countOne(SimulatedCopy leader, SimulatedCopy follower) {
         var rules = List.of(Fixtures.rules(DAY, new Caps(100, 2, 0)));
         events++;
- int reads = 0;
- hasVerdict = false;
+        int reads = 0;
+        hasVerdict = false;
         var batches = List.of(Fixtures.batch(new Event(events, events, T0, "x")));
         leader.judging.submit(new Request(rules, T0, 0, batches, this));
         while (!proposed.isEmpty() || !leader.mailbox.isEmpty() || !leader.reads.isEmpty()) {
-            if (proposed.isEmpty()) { reads += leader.mailbox.isEmpty() && !hasVerdict ? 1 : 0;
+            if (proposed.isEmpty()) {
+                reads += leader.mailbox.isEmpty() && !hasVerdict ? 1 : 0;
                 (leader.mailbox.isEmpty() ? leader.reads.removeFirst() : leader.mailbox.removeFirst()).run();
             } else {
                 assertThat(follower.apply(proposed.getFirst())).isPresent();
@@ -94,13 +97,15 @@ class SpareOpeningTest implements Request.Reply {
             }
         }
         while (!follower.mailbox.isEmpty()) {
-            follower.mailbox.removeFirst().run(); }
- return reads;
+            follower.mailbox.removeFirst().run();
+        }
+        return reads;
     }
 
     @Override
     public void committed(List<Verdicts> verdicts, long judgedMillis) {
-        assertThat(verdicts.getFirst().verdict(0)).isEqualTo(Verdict.COUNTED); hasVerdict = true;
+        assertThat(verdicts.getFirst().verdict(0)).isEqualTo(Verdict.COUNTED);
+        hasVerdict = true;
     }
 
     @Override

@@ -115,29 +115,29 @@ class StateFilesTest {
     }
 
     @Test
- void aRenewedSnapshotKeepsWhatAnAbsentMemberNeeds() {
-   group.stopAll();
-   group.members().forEach(node -> group.start(node, machine(node)));
-   group.assertNothingLost();
-   group.stop("c");
-   // A snapshot's purge comes before the next snapshot.
-   for (int renewal = 0; renewal < 2; renewal++) {
-     group.write(2, TestGroup.SMALL);
-     long last = group.status(group.leader()).lastIndex();
-     for (String node : group.running()) {
-       group.await("a snapshot", () -> {
-         group.node(node).replica().renewSnapshot();
-         return group.status(node).snapshotIndex() >= last;
-       });
-     }
-   }
+    void aRenewedSnapshotKeepsWhatAnAbsentMemberNeeds() {
+        group.stopAll();
+        group.members().forEach(node -> group.start(node, machine(node)));
+        group.assertNothingLost();
+        group.stop("c");
+        // A snapshot's purge comes before the next snapshot.
+        for (int renewal = 0; renewal < 2; renewal++) {
+            group.write(2, TestGroup.SMALL);
+            long last = group.status(group.leader()).lastIndex();
+            for (String node : group.running()) {
+                group.await("a snapshot", () -> {
+                    group.node(node).replica().renewSnapshot();
+                    return group.status(node).snapshotIndex() >= last;
+                });
+            }
+        }
 
-   group.start("c", machine("c"));
-   group.assertNothingLost();
-   assertThat(group.node("c").copier().fetchedBytes()).isZero();
- }
+        group.start("c", machine("c"));
+        group.assertNothingLost();
+        assertThat(group.node("c").copier().fetchedBytes()).isZero();
+    }
 
- private void crash(String node) throws IOException {
+    private void crash(String node) throws IOException {
         group.stop(node);
         Directories.deleteTree(group.files(node, "stopped").getFirst());
     }

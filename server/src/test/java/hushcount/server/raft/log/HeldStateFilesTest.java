@@ -1,7 +1,5 @@
 package hushcount.server.raft.log;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,15 +13,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeldStateFilesTest {
     private static final int FILE_BYTES = 100_000;
 
     @ParameterizedTest(name = "its own snapshot comes between: {0}")
- @ValueSource(booleans = {false, true})
- void aCopyThatFailedIsResumedWithoutTheFilesThatArrivedSound(boolean snapshots, @TempDir Path root) throws IOException {
+    @ValueSource(booleans = {false, true})
+    void aCopyThatFailedIsResumedWithoutTheFilesThatArrivedSound(boolean snapshots, @TempDir Path root)
+            throws IOException {
         Path source = Files.createDirectory(root.resolve("source"));
         for (int number = 0; number < 3; number++) {
             Files.writeString(source.resolve(number + ".state"), "x".repeat(FILE_BYTES));
@@ -39,11 +39,11 @@ class HeldStateFilesTest {
             assertThatThrownBy(() -> borrower.fetch("a", "snapshot", "1", files.incoming(), _ -> true, held))
                     .isInstanceOf(DamagedFileException.class);
             if (snapshots) {
- files.noteFetching(true);
- SnapshotLabel.SEED.seal(Files.createDirectory(files.draft()));
- files.adopt(files.draft());
- }
- long before = borrower.fetchedBytes();
+                files.noteFetching(true);
+                SnapshotLabel.SEED.seal(Files.createDirectory(files.draft()));
+                files.adopt(files.draft());
+            }
+            long before = borrower.fetchedBytes();
 
             Files.writeString(source.resolve("1.state"), "x".repeat(FILE_BYTES));
             borrower.fetch("a", "snapshot", "1", files.incoming(), _ -> true, held);
