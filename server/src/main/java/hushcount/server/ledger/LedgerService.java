@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
@@ -97,7 +98,8 @@ public final class LedgerService implements AutoCloseable {
             LedgerLimits limits,
             PrometheusRegistry registry) {
 
-        upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
+        // Verdicts wait for it, since it renews the lease and gives a new leader its memory.
+        upkeep = new Worker(env, "ledger-upkeep", Urgency.VERDICT, this::keepUp);
 
         this.env = env;
         self = peers.self();
@@ -302,10 +304,7 @@ public final class LedgerService implements AutoCloseable {
                     horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
-            // The next one is due only after more log, for which a disk that the rows have filled has no room.
-            if (copy.outbox().asksForSnapshot(copy.machine.imageBytes())) {
-                copy.replica.snapshotSoon();
-            }
+            copy.freeTrimmedRows();
         }
         replicas.follow(view);
         upgrade.guardMemory(copies);
