@@ -46,6 +46,8 @@ public final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
     static final String SNAPSHOT = "snapshot-";
 
+    private volatile boolean isFetching;
+
     private final Path directory;
     private final IntactMark mark;
     private final LogFiles log;
@@ -157,6 +159,11 @@ public final class ReplicaFiles {
 
     public Path incoming() {
         return directory.resolve("incoming");
+    }
+
+    /** Meanwhile the replica's own snapshots leave the files of the copy alone. */
+    void noteFetching(boolean isUnderWay) {
+        isFetching = isUnderWay;
     }
 
     Path fetched() {
@@ -287,7 +294,9 @@ public final class ReplicaFiles {
             stateFileCheck.noteCopied();
         }
         deleteOtherSnapshots();
-        Directories.deleteTree(fetched());
+        if (!isFetching) {
+            Directories.deleteTree(fetched());
+        }
     }
 
     /** The new snapshot is later in Raft's order, but may have a lower index. */
