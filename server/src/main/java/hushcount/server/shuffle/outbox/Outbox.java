@@ -257,13 +257,17 @@ public final class Outbox implements AutoCloseable {
      */
     public synchronized boolean asksForSnapshot(long costBytes) {
         Cursor end = chain.end();
-        boolean needed = firstMinuteOnlyInSnapshot < firstRetainedMinute
+        boolean needed = snapshotHoldsExpiredRows()
                 || bytesOnlyInSnapshot > SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes();
         if (end == null || end.openMinute() == askedInMinute || !needed) {
             return false;
         }
         askedInMinute = end.openMinute();
         return true;
+    }
+
+    public synchronized boolean snapshotHoldsExpiredRows() {
+        return firstMinuteOnlyInSnapshot < firstRetainedMinute;
     }
 
     /** Whether a read from this cursor would wait for the disk. */

@@ -39,11 +39,13 @@ class ProposerTest {
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
+    private boolean isOpeningSlots;
     private final Replica replica = replicaThatNeverCommits();
     private final Proposer proposer = new Proposer(
             Environment.SYSTEM,
             replica,
             entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+            () -> this.isOpeningSlots,
             () -> {});
 
     @Test
@@ -86,6 +88,16 @@ class ProposerTest {
 
         assertThat(IntStream.range(0, 4).mapToObj(((Ingest.Judged) outcome.join()).verdicts()::verdict))
                 .containsExactly(early, late, Verdict.COUNTED, Verdict.CAPPED_POINTS);
+    }
+
+    @Test
+    void partsWaitForTheirSlotsTogether() {
+        isOpeningSlots = true;
+        for (int part = 0; part < 3; part++) {
+            var _ = proposer.submit(batch(1, user -> user));
+            lead(T0);
+        }
+        assertThat(entries).hasSize(3);
     }
 
     @Test
