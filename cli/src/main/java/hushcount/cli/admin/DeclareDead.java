@@ -22,29 +22,28 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 
 /** Repeats the operator's word to every node, under one node's certificate, until every group has a leader. */
 final class DeclareDead implements AutoCloseable {
     private static final Duration FOR_ANSWER = Duration.ofSeconds(3);
+    /** A process's first handshakes can be slow. Connections to dead nodes fail long before this. */
+    private static final Duration FOR_FIRST_ANSWER = Duration.ofSeconds(30);
+
     private static final Duration PAUSE = Duration.ofMillis(500);
 
     private final OfflineOrders audit;
     private final String self;
     private final Roster roster;
     private final Map<String, RpcConnection> nodes = new LinkedHashMap<>();
-    /** By node, why it turned the latest call away. */
-    private final Map<String, String> rejections = new ConcurrentSkipListMap<>();
+    private final Set<String> rejecting = new ConcurrentSkipListSet<>();
 
     DeclareDead(NodeDirectory folder) throws IOException {
         NodeConfig config = ClusterDirectory.readConfig(folder.config());
@@ -64,17 +63,12 @@ final class DeclareDead implements AutoCloseable {
      *
      * @param silent the other nodes that do not
      * @param controllerHasMajority counting this node, even if it is stopped
-     * @param rejections the reasons of the nodes that run, but cannot be asked under this folder's certificate
+     * @param rejecting the nodes that run, but cannot be asked under this folder's certificate
      */
-    record RollCall(boolean controllerLeads, boolean selfRuns, List<String> silent, boolean controllerHasMajority, SortedMap<String, String> rejections) {}
+    record RollCall(boolean controllerLeads, boolean selfRuns, List<String> silent, boolean controllerHasMajority, List<String> rejecting) {}
 
     RollCall callRoll() {
-        Set<String> running = new HashSet<>();
-        // A process's first handshakes can outlast the time-out by themselves.
-        for (int round = 0; round < 2; round++) {
-            running.addAll(
-                    ask(nodes.keySet(), PeerMethod.ROSTER, roster.version()).keySet());
-        }
+        Set<String> running = ask(nodes.keySet(), PeerMethod.ROSTER, roster.version(), FOR_FIRST_ANSWER).keySet();
         List<String> silent = nodes.keySet().stream()
                 .filter(node -> !running.contains(node) && !node.equals(self))
                 .toList();
@@ -83,7 +77,7 @@ final class DeclareDead implements AutoCloseable {
                 status(running).isPresent(),
                 running.contains(self),
                 silent,
-                2 * controller.stream().filter(silent::contains).count() < controller.size(), new TreeMap<>(rejections));
+                2 * controller.stream().filter(silent::contains).count() < controller.size(), List.copyOf(rejecting));
     }
 
     void run(List<String> dead, boolean moved, Duration patience) throws IOException {
@@ -147,17 +141,21 @@ final class DeclareDead implements AutoCloseable {
                 .map(answer -> Json.read(answer, Status.class));
     }
 
-    /** The answers that came. */
     private Map<String, byte[]> ask(Collection<String> asked, int method, Object request) {
+        return ask(asked, method, request, FOR_ANSWER);
+    }
+
+    /** The answers that came. */
+    private Map<String, byte[]> ask(Collection<String> asked, int method, Object request, Duration timeout) {
         Map<String, CompletableFuture<Optional<byte[]>>> calls = new LinkedHashMap<>();
         nodes.forEach((node, connection) -> {
             if (asked.contains(node)) {
                 calls.put(
                         node,
                         connection
-                                .call(method, Json.write(request), FOR_ANSWER)
+                                .call(method, Json.write(request), timeout)
                                 .handle((answer, failure) -> {
- rejections.compute(node, (_, _) -> failure != null && RpcException.isRejection(failure) ? RpcException.describe(failure) : null);
+ if (failure != null && RpcException.isRejection(failure)) { rejecting.add(node); }
  return Optional.ofNullable(answer); }));
             }
         });

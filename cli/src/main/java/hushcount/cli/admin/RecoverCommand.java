@@ -124,10 +124,10 @@ final class RecoverCommand implements Callable<Integer> {
         if (found.controllerLeads()) {
             return false;
         }
-        if (!found.rejections().isEmpty()) {
+        if (!found.rejecting().isEmpty()) {
             throw new Failure(
-                    "these nodes run, but cannot be asked from this folder: %s (%s). So no order is offered. Check that the certificates, the join secret and the release are current, and that this node is still a member."
-                            .formatted(String.join(", ", found.rejections().keySet()), found.rejections().firstEntry().getValue()));
+                    "these nodes run, but cannot be asked from this folder: %s. So no order is offered. Check that the certificates, the join secret and the release are current, and that this node is still a member."
+                            .formatted(String.join(", ", found.rejecting())));
         }
         if (found.silent().isEmpty() || (found.controllerHasMajority() && !found.selfRuns())) {
             throw new Failure(
