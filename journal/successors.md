@@ -32,3 +32,33 @@ None of these was measured.
 
 **What scattering costs.** With fixed triples, two failed nodes of six stop a shard in 6 of 15 cases. With scattered shards they nearly always do, though fewer shards each time. The same goes for three lost disks.
 Counter shards move freely already, and zones are respected.
+
+## What the next real run showed
+
+[The results](../docs/results.md#waits-after-faults) have its figures. Single faults came near their targets, and it found two things that local runs had not, since their threads all ranked alike.
+
+- A returning node took one to three minutes to lead again, partly because it [copied its files](bugs/returning-copies.md).
+- After the power cut all slots were open within 27 s, yet one shard answered `busy` until 52 s. The cause is not known. Three changes followed, none measured by itself: parts wait with the judge while slots open
+  instead of being refused, the thread that renews the lease ranks with the verdicts, and a restarted node gets its leads back one by one.
+
+## The compilers at a start
+
+Processor seconds of one node until an idle cluster of three was ready, with the AOT cache, twice each on a busy machine:
+
+| Options | All | The optimizing compiler |
+|---|---|---|
+| As before | 4.8, 6.1 | 1.7, 2.6 |
+| **The cache's training is not replayed** (chosen) | 4.8, 3.9 | 1.3, 1.1 |
+| Also ten times the optimizing compiler's thresholds | 3.8, 3.3 | 0.4, 0.3 |
+
+Under load, three power cuts waited 18, 22 and 19 s as before, and 17, 22 and 19 s with the last row. So the thresholds stay, since raising them would slow a quiet node's warming up. Alone they had saved nothing.
+
+## Nodes of different sizes
+
+A node's share follows the least of its cores, memory and disk, against the cluster's median. Cores count by the time of a fixed piece of work, as the median of half an hour.
+[The first try](real-machines.md#slow-machines) went by how fast entries committed. That depends on the load, so it fed back on itself. A fixed piece of work does not, but it also misses time that a host steals.
+
+- Every difference counted at first. Local nodes that join later get less of the machine's memory, and one got too few counters. Differences under 1.75 times are now ignored.
+- Moving one lead at a time left a grown cluster with one, two and three leads a node. Leads are now also passed along a chain.
+- On paper, a node of four times the size holds and leads at least three times as much. With one node in ten at half speed, the busiest node leaves 84% of the rate, against an aim of 85%, because shards are coarse.
+  **Neither has run on real machines,** and the measure of speed has not been compared with their real rates.
