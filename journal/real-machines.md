@@ -308,3 +308,8 @@ The answers decide whether scale needs tuning or a new design. [Results](../docs
 - **Fixed costs dominate.** Between 18,000 and 47,000 events a second for each server, the median machine went only from 46% to 55% busy. About 40% of a core, with the tunnels and the host's share, does not depend on the events.
 - **The slowest machine sets the tail.** At 12 million a second the median was 55% busy and the busiest 90%. At 20 million that one had 2% idle and 17% stolen. After the loss of 1%, 15 nodes led two shards and 12 led none.
 - **A release's first chart costs up to 1.1 s** at 798 servers, since it asks every shard.
+
+## 258 servers on the ledger that judges once
+
+**The questions, written before the run.** Under the same load as above, what rate does the new ledger hold within 1 s, and how soon is a chart served? What does the loss of a whole zone for five minutes cost at 4.5 million a second,
+and is anything rebuilt? Can all nodes be upgraded, zone by zone, in ten minutes with no wait over 2 s? Cells begin at 256 nodes, so no smaller cluster answers these.
