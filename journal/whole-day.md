@@ -99,7 +99,7 @@ after 13 s with its peers' help, and had caught up after 44 s. [Cutting the comp
 
 ## A tenth of Tidewell's day
 
-Two runs on 24 one-core, 4 GiB servers, with 8,700 points. [Results](../docs/results.md#a-tenth-of-tidewells-day) has the second's figures. From outside, the median CPU was 100% whenever it was read.
+Two runs on 24 one-core, 4 GiB servers, with 8,700 points. The second took 10.7 billion events in 56 minutes, with right counts and no fault. It counted 55%, and 0.4% turned late. Its worst server had 3.3 GB of memory and 19 GB of disk in use, and its second day got no known keys, since two counter shards could not be read. From outside, the median CPU was 100% whenever it was read.
 
 | Build | What happened |
 |---|---|
@@ -167,7 +167,22 @@ The conductor's answer also carries the rate, so a wrong guess at a cluster's sp
 What do they cost in processor, memory and disk? Four million such listeners need about a terabyte of disk, which one machine does not have. The 21 billion events must pass in an hour, at 50 times their own pace.
 That takes over 200 cores, so there are 108 servers of two cores: about as many as 4 GiB machines would have to be for this state.
 
+**It passed** (3532d10c), and [Results](../docs/results.md#a-tenth-of-tidewells-day) has the figures.
+
+- **The size was guessed wrong.** The guess was 35,000 events a second a core, and the cluster took 19,000 to 26,000. So the run took 79 minutes and 340 core-hours, and left neither time nor budget for the whole day.
+- **The slowest machine set the pace.** The median server was 42% idle at saturation, while hosts took 15 to 45% from about five others, and not always the same. Offering 8 million a second gave no more than offering 4.7. Leaders offered their leads 1,173 times.
+- **An event took 19 µs of the JVM's time:** 41% judging, of which a quarter read the rollups' histories, 11% checkpoints, 9% sockets, 12% counters and their feed, and 6% checking rows. It also cost 205 bytes of log, and 1.3 KB written to disks in all.
+- **All 108 shards split within seconds of each other,** at 12:33, since hashing makes them pass the size limit together. Events waited up to 16 s.
+- **After the power cut** the controller answered in 12 s and every shard had a leader in 20 s. Each node read about its whole 9 GB in its first 15 s. Then 16 leaders that were working off the backlog handed over their leads, and the longest waits that a producer logged were on such shards.
+- **When the zone came back,** five copies failed because their own snapshot deleted the folder into which the leader's was being fetched. They started again by themselves, and the zone was up in 68 s. Nothing was rebuilt while it was away.
+- No node ran out of its heap, which was 2 GiB here.
+
+**Cheaper producers were not worth it.** One takes 2.2 µs an event: half in the generator's chain of random choices, with no part over a tenth of the whole, and most of the rest in the client. The 32 cores given to them were under half used, so fewer machines save more than tuning would.
+Connecting before the first day was planned made a producer's first events `retry`, since the catalogue's rollups add a field. A trial on one machine showed that.
+
 ## One server's share of the whole day
 
 **The question, written before the run.** The tenth ran too slowly to leave time for the whole day. What must be known to size that? Nine one-core, 4 GiB servers at a scale of 0.045 each carry what one of 200 would, at the defaults.
 The first try at this failed, and the third had under a third of the state. Do their disks and memory hold it, at what rate, and with what waits after the three faults?
+
+The first try (f281925e) took 810,000 events a second, and was stopped at 03:05 with right counts, because new listener tables had just replaced the ones that it measured. Look-ups of ids read 550 bytes for every event, more than all other reading together.
