@@ -39,7 +39,9 @@ public final class CounterBenchmark implements Callable<Integer> {
     private static final String MERGING = "counter-archives";
     private static final double NANOS_PER_MILLI = 1e6;
     private static final int MINUTES_BETWEEN_MERGES = 12;
-    private static final Duration QUIET = Duration.ofSeconds(1);
+    private static final int TIMED_MINUTES = 12;
+ private static final int TIMED_LOOK_UPS = 5000;
+ private static final Duration QUIET = Duration.ofSeconds(1);
 
     @Option(names = "--shards", description = "Counter shards on the node.")
     private int shards = 6;
@@ -56,6 +58,12 @@ public final class CounterBenchmark implements Callable<Integer> {
     @Option(names = "--rows", description = "Rows in each of them.")
     private int rowsPerMinute = 2_000_000;
 
+    @Option(
+            names = "--hours",
+            split = ",",
+            description = "Only compare a release's and a look-up's processor time at these hours, such as 3,23.")
+    private List<Integer> hours = List.of();
+
     private final Figures figures = new Figures();
     private final SplittableRandom random = new SplittableRandom(2);
 
@@ -70,6 +78,11 @@ public final class CounterBenchmark implements Callable<Integer> {
         Path directory = Files.createTempDirectory("hushcount-counter");
         try (LoneCounter counter = new LoneCounter(genesis, directory)) {
             Rows rows = new Rows(genesis, listed);
+            if (!hours.isEmpty()) {
+                compareHours(counter, rows);
+                figures.print();
+                return 0;
+            }
             count(counter, rows);
             double keyCount = counter.gauge("hushcount_counter_keys");
             double tables = counter.gauge("hushcount_counter_off_heap_bytes");
@@ -135,6 +148,38 @@ public final class CounterBenchmark implements Callable<Integer> {
                 .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
                 .put("minute_end_ms_median", ends.getValueAtPercentile(50) / NANOS_PER_MILLI)
                 .put("minute_end_ms_worst", ends.getMaxValue() / NANOS_PER_MILLI);
+    }
+
+    /** Every minute has the same number of rows. The figures are medians over the minutes that follow each hour. */
+    private void compareHours(LoneCounter counter, Rows rows) throws InterruptedException {
+        double newShare = Math.min(1, keys / (60.0 * hours.getLast() + TIMED_MINUTES) / rowsPerMinute);
+        int minute = MIDNIGHT;
+        for (int hour : hours) {
+            Histogram releases = new Histogram(3);
+            Histogram lookUps = new Histogram(3);
+            for (; releases.getTotalCount() < TIMED_MINUTES; minute++) {
+                for (int sent = 0; sent < rowsPerMinute; sent += CHUNK_ROWS) {
+                    counter.send(rows.chunk(CHUNK_ROWS, newShare));
+                }
+                long sealed = cpuNanos(COUNTING + "|" + SAVING);
+                counter.publishThrough(minute);
+                counter.awaitDurable();
+                // The first hour's look-ups must not pay for the compiler.
+                lookUps(counter, minute < MIDNIGHT + 60 * hours.getFirst() ? 500 : 0, 1, minute);
+                if (minute >= MIDNIGHT + 60 * hour) {
+                    releases.recordValue(Math.max(0, cpuNanos(COUNTING + "|" + SAVING) - sealed));
+                    counter.awaitSaved();
+                    awaitMerges();
+                    long before = cpuNanos(".*");
+                    lookUps(counter, TIMED_LOOK_UPS, 1, minute);
+                    lookUps.recordValue(Math.max(0, cpuNanos(".*") - before) / TIMED_LOOK_UPS);
+                }
+            }
+            check(counter, rows);
+            figures.put("keys_at_" + hour, counter.gauge("hushcount_counter_keys"))
+                    .put("release_cpu_ms_at_" + hour, releases.getValueAtPercentile(50) / NANOS_PER_MILLI)
+                    .put("lookup_cpu_ms_at_" + hour, lookUps.getValueAtPercentile(50) / NANOS_PER_MILLI);
+        }
     }
 
     /** On a real clock a node has a whole minute to merge runs in the background. This waits until that thread has gone quiet. */

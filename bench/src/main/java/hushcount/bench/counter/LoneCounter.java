@@ -128,7 +128,16 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         }
     }
 
+    /** Until the checkpoints that follow a journaled minute are written too. */
     void awaitSaved() throws InterruptedException {
+        awaitDurable();
+        while (gauge("hushcount_counter_unsaved_bytes") > 0) {
+            Thread.sleep(20);
+        }
+    }
+
+    /** Until a release could be published. */
+    void awaitDurable() throws InterruptedException {
         awaitCopies(copy -> copy.complete()
                 && copy.durableMinute() == controller.current().progress().nextMinute() - 1);
     }

@@ -15,6 +15,14 @@ final class CountSums {
 
     private long[] sums = new long[1];
 
+    /** Earlier entries are in memory, and need no sums. */
+    private int firstOnDisk = Integer.MAX_VALUE;
+
+    /** No entry from that ordinal on may exist yet. */
+    void coverFrom(int ordinal) {
+        firstOnDisk = Math.min(firstOnDisk, ordinal);
+    }
+
     void makeRoomFor(int entries) {
         if (entries >>> PAGE_BITS >= sums.length) {
             sums = Arrays.copyOf(sums, 2 * (entries >>> PAGE_BITS) + 1);
@@ -22,13 +30,14 @@ final class CountSums {
     }
 
     void add(int ordinal, long delta) {
-        sums[ordinal >>> PAGE_BITS] += delta;
+        if (ordinal >= firstOnDisk) { sums[ordinal >>> PAGE_BITS] += delta; }
     }
 
     /** Checks the page that holds an ordinal, and returns the first ordinal after it. */
     int verifyPageOf(int ordinal, int entries, IntToLongFunction counts) {
         int first = ordinal & -PER_PAGE;
-        long sum = 0;
+        if (first < firstOnDisk) { return firstOnDisk; }
+ long sum = 0;
         for (int each = first; each < Math.min(entries, first + PER_PAGE); each++) {
             sum += counts.applyAsLong(each);
         }

@@ -30,7 +30,14 @@ final class Entries {
 
     Entries(Pages.Lease pages) {
         this.pages = pages;
-        records = new Records(pages::pageable);
+        records = new Records(this::newPage); }
+
+    private long newPage() {
+        long page = pages.pageable();
+        if (pages.hasFilePages()) {
+            sums.coverFrom(records.capacity());
+        }
+        return page;
     }
 
     int size() {

@@ -27,9 +27,13 @@ final class Records {
         return size;
     }
 
-    /** Takes the pages for so many more records. It is apart so that loops which append are compiled without it. */
+    int capacity() {
+ return pageCount * PER_PAGE;
+}
+
+/** Takes the pages for so many more records. It is apart so that loops which append are compiled without it. */
     void reserve(int more) {
-        while (size + more > pageCount * PER_PAGE) {
+        while (size + more > capacity()) {
             long[] known = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
             known[pageCount] = source.getAsLong();
             pageCount++;

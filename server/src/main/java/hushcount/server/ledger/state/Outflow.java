@@ -83,15 +83,25 @@ public final class Outflow implements RowSink {
             return;
         }
         open.add(keyHash, key, offset, length);
-        if (open.bytes() >= RowSums.CHUNK_BYTES) {
-            cut(end.sealedMinute(), 0);
-        }
+        cutIfFull();
     }
 
     @Override
     public void addAll(int minute, long[] hashes, byte[] keys, int[] offsets, int[] lengths, int[] listed, int count) {
-        open.prefetch(hashes, listed, count);
-        RowSink.super.addAll(minute, hashes, keys, offsets, lengths, listed, count);
+        if (minute != end.openMinute()) {
+            RowSink.super.addAll(minute, hashes, keys, offsets, lengths, listed, count);
+            return;
+        }
+        for (int at = 0; at < count; ) {
+            at = open.addAll(hashes, keys, offsets, lengths, listed, at, count);
+            cutIfFull();
+        }
+    }
+
+    private void cutIfFull() {
+        if (open.bytes() >= RowSums.CHUNK_BYTES) {
+            cut(end.sealedMinute(), 0);
+        }
     }
 
     /** Cuts a chunk if the time has passed one of the minute's fixed points. */

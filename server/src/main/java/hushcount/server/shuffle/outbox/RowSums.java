@@ -1,5 +1,6 @@
 package hushcount.server.shuffle.outbox;
 
+import hushcount.wire.LittleEndian;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.ShortBytes;
@@ -23,9 +24,16 @@ public final class RowSums {
     private static final int MOST_SLOTS = 1 << 12;
     private static final int OFFSET_BITS = 25;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
-    private static final int PREFETCHED_BYTES = 28;
-    /** For a row's two numbers, and for a prefetch past its end. */
-    private static final int SPARE_BYTES = PREFETCHED_BYTES + 1;
+    /** For a row's two numbers, and so that a word can be read at any row. */
+    private static final int SPARE_BYTES = 8;
+
+    /** With its two numbers, the row of such a key fits one word. Tallies' keys are that short, and nearly always find their row. */
+    private static final int TINY_KEY_BYTES = Long.BYTES - 2;
+
+    /** Keys up to this length are copied as four words, whatever follows them. */
+    private static final int USUAL_KEY_BYTES = 4 * Long.BYTES;
+
+    private static final int INDEX_BYTES = Long.BYTES + Integer.BYTES;
 
     private byte[] rows = {};
     private int size;
@@ -37,12 +45,11 @@ public final class RowSums {
 
     private int count;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads.
-    private int fetched;
+    
 
     /** The memory that the rows take. Callers keep it under 32 MiB. */
     public int bytes() {
-        return size + count * (Long.BYTES + Integer.BYTES);
+        return size + count * INDEX_BYTES;
     }
 
     /** Counts one event on a key. */
@@ -53,20 +60,69 @@ public final class RowSums {
         }
     }
 
-    /** Brings the rows that the listed keys will probably find into the cache, all at once. */
-    public void prefetch(long[] keyHashes, int[] listed, int listedCount) {
-        int loaded = 0;
-        for (int at = 0; at < listedCount && count > 0; at++) {
-            int row = likelyRow(keyHashes[listed[at]]);
-            row &= ((row >>> OFFSET_BITS) - 1) >> (Integer.SIZE - 1);
-            loaded += rows[row] + rows[row + PREFETCHED_BYTES];
+    /**
+     * The same for the listed ones of some keys, from a place in the list on. It stops early once the rows fill a chunk, and
+     * returns the place after the last.
+     */
+    public int addAll(long[] keyHashes, byte[] keys, int[] offsets, int[] lengths, int[] listed, int from, int to) {
+        int at = from;
+        do {
+            int key = listed[at++];
+            add(keyHashes[key], keys, offsets[key], lengths[key]);
+            if (slots.length == MOST_SLOTS) {
+                at = addUsual(keyHashes, keys, offsets, lengths, listed, at, Math.min(to, at + roomForUsualRows()));
+            }
+        } while (at < to && bytes() < CHUNK_BYTES);
+        return at;
+    }
+
+    /** So many fit the arrays, and leave the chunk short of full. */
+    private int roomForUsualRows() {
+        int rowBytes = USUAL_KEY_BYTES + 2;
+        return Math.min(
+                Math.min(hashes.length - count, (rows.length - size) / rowBytes),
+                (CHUNK_BYTES - 1 - bytes()) / (rowBytes + INDEX_BYTES));
+    }
+
+    /** Does what {@link #add} would, up to the first long key. The caller has made room, so it checks and grows nothing. */
+    private int addUsual(long[] keyHashes, byte[] keys, int[] offsets, int[] lengths, int[] listed, int from, int to) {
+        for (int at = from; at < to; at++) {
+            long hash = keyHashes[listed[at]];
+            int offset = offsets[listed[at]];
+            int length = lengths[listed[at]];
+            if (length > USUAL_KEY_BYTES || offset > keys.length - USUAL_KEY_BYTES) {
+                return at;
+            }
+            int row = likelyRow(hash);
+            if (row >>> OFFSET_BITS == 0
+                    && (length <= TINY_KEY_BYTES
+                            ? addToTinyRow(row, LittleEndian.getLong(keys, offset), length)
+                            : addToRow(row, keys, offset, length))) {
+                continue;
+            }
+            rows[size] = (byte) length;
+            ShortBytes.copy(keys, offset, rows, size + 1, USUAL_KEY_BYTES);
+            rows[size + 1 + length] = 1;
+            index(hash, size + length + 2);
         }
-        fetched += loaded;
+        return to;
+    }
+
+    /** The key is in the word's low bytes. */
+    private boolean addToTinyRow(int row, long key, int length) {
+        long found = LittleEndian.getLong(rows, row);
+        int sumShift = (length + 1) * Byte.SIZE;
+        long differences = (found ^ (key << Byte.SIZE | length)) << (Long.SIZE - sumShift);
+        if (differences != 0 || (byte) (found >>> sumShift) == MOST_IN_ROW) {
+            return false;
+        }
+        LittleEndian.putLong(rows, row, found + (1L << sumShift));
+        return true;
     }
 
     /** The offset of a row that may have the key, or else a number with higher bits. */
     private int likelyRow(long hash) {
-        int found = slots[(int) hash & (slots.length - 1)] ^ check(hash);
+ int found = slots[(int) hash & (slots.length - 1)] ^ check(hash);
         return (found - 1) | (found & ~OFFSET_MASK);
     }
 
@@ -91,13 +147,18 @@ public final class RowSums {
         if (count == hashes.length || rows.length - size < length + SPARE_BYTES) {
             grow(length);
         }
-        size = Slice.putRow(rows, size, key, offset, length, sum);
-        starts[count + 1] = size;
-        hashes[count] = hash;
-        remember(count++);
+        index(hash, Slice.putRow(rows, size, key, offset, length, sum));
         if (slots.length < MOST_SLOTS && count > slots.length / 8) {
             growSlots();
         }
+    }
+
+    /** Takes in the row that was written after the last. */
+    private void index(long hash, int end) {
+        size = end;
+        starts[count + 1] = end;
+        hashes[count] = hash;
+        remember(count++);
     }
 
     private void grow(int keyLength) {

@@ -1,5 +1,6 @@
 package hushcount.server.shuffle.outbox;
 
+import java.util.stream.IntStream;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +39,38 @@ class RowSumsTest {
         Chunk chunk = cut(steady);
         assertThat(Fixtures.sums(Fixtures.slices(chunk))).isEqualTo(expected);
         assertThat(cut(twin).body()).isEqualTo(chunk.body());
+    }
+
+    @Test
+    void blocksOfKeysMakeTheSameChunksAsSingleKeys() {
+        SplittableRandom random = new SplittableRandom(1);
+        int count = 200_000;
+        long[] hashes = new long[count];
+        int[] offsets = new int[count];
+        int[] lengths = new int[count];
+        ByteWriter keys = new ByteWriter();
+        for (int i = 0; i < count; i++) {
+            int number = random.nextInt(1 << random.nextInt(20));
+            // Pairs of keys share their hash, and most pairs their length too.
+            byte[] key = new byte[1 + number / 3 % 40];
+            new SplittableRandom(number).nextBytes(key);
+            hashes[i] = new SplittableRandom(number / 2).nextLong();
+            offsets[i] = keys.size();
+            lengths[i] = key.length;
+            keys.writeRaw(key);
+        }
+        byte[] bytes = keys.toByteArray();
+        int[] inOrder = IntStream.range(0, count).toArray();
+        RowSums inBlocks = new RowSums();
+        RowSums singly = new RowSums();
+        for (int at = 0; at < count; ) {
+            int end = inBlocks.addAll(hashes, bytes, offsets, lengths, inOrder, at, count);
+            for (; at < count && singly.bytes() < RowSums.CHUNK_BYTES; at++) {
+                singly.add(hashes[at], bytes, offsets[at], lengths[at]);
+            }
+            assertThat(end).isEqualTo(at);
+            assertThat(cut(inBlocks).body()).isEqualTo(cut(singly).body());
+        }
     }
 
     @Test
