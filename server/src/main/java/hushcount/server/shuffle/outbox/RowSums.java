@@ -81,7 +81,7 @@ public final class RowSums {
         int rowBytes = USUAL_KEY_BYTES + 2;
         return Math.min(
                 Math.min(hashes.length - count, (rows.length - size) / rowBytes),
-                (CHUNK_BYTES - 1 - bytes()) / (rowBytes + INDEX_BYTES));
+                Math.max(0, CHUNK_BYTES - 1 - bytes()) / (rowBytes + INDEX_BYTES));
     }
 
     /** Does what {@link #add} would, up to the first long key. The caller has made room, so it checks and grows nothing. */

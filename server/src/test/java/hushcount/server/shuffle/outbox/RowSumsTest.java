@@ -52,7 +52,7 @@ class RowSumsTest {
         for (int i = 0; i < count; i++) {
             int number = random.nextInt(1 << random.nextInt(20));
             // Pairs of keys share their hash, and most pairs their length too.
-            byte[] key = new byte[1 + number / 3 % 40];
+            byte[] key = new byte[1 + number / 3 % 140];
             new SplittableRandom(number).nextBytes(key);
             hashes[i] = new SplittableRandom(number / 2).nextLong();
             offsets[i] = keys.size();
