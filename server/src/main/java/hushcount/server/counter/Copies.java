@@ -94,7 +94,7 @@ final class Copies implements AutoCloseable {
                 byShard.put(
                         shard,
                         new ShardCopy(
-                                new ShardStore(
+                                new ShardStore(env, 
                                         shard, directory(shard), hasher, pages, journal, openArchives, restoring),
                                 knownKeys));
             }

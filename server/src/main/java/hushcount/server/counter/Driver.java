@@ -45,6 +45,9 @@ final class Driver implements AutoCloseable {
     private final ExecutorService recoveries;
     private boolean inLull;
 
+ /** Whether the thread sleeps until its next round, and then takes whatever has arrived. */
+ private volatile boolean isGathering;
+
     Driver(
             Environment env,
             Copies copies,
@@ -62,7 +65,7 @@ final class Driver implements AutoCloseable {
         this.copies = copies;
         this.views = views;
         this.peerFiles = peerFiles;
-        this.pulls = new Pulls(feed, delays, worker::wake);
+        this.pulls = new Pulls(feed, delays, this::noteArrival);
     }
 
     void start() {
@@ -86,7 +89,15 @@ final class Driver implements AutoCloseable {
         lanes.close();
     }
 
+    /** In a large cluster rows come from dozens of nodes, and waking for each would cost a sixth as much as counting them. */
+    private void noteArrival(Arrival arrival) {
+        if (!isGathering || !Gathering.mayWait(arrival, env.currentTimeMillis())) {
+            worker.wake();
+        }
+    }
+
     private Duration step() {
+        isGathering = false;
         boolean wasWoken = woken.getAndSet(false);
         if (wasWoken) {
             pulls.doubt();
@@ -98,6 +109,7 @@ final class Driver implements AutoCloseable {
         long now = env.currentTimeMillis();
         Duration wait = wasWoken ? Duration.ZERO : gathering.left(pulls.waiting(), now);
         if (wait.isPositive()) {
+ isGathering = true;
             return wait;
         }
         Collection<ShardCopy> held = copies.all();

@@ -17,11 +17,11 @@ final class Gathering {
 
     Duration left(Collection<Arrival> waiting, long nowMillis) {
         long left = lastRoundMillis + ROUND_MILLIS - nowMillis;
-        int minute = Minutes.of(nowMillis + CLOSING_MILLIS);
+        
         boolean waits = left > 0
                 && left <= ROUND_MILLIS
                 && !waiting.isEmpty()
-                && waiting.stream().allMatch(arrival -> mayWait(arrival, minute));
+                && waiting.stream().allMatch(arrival -> mayWait(arrival, nowMillis));
         return Duration.ofMillis(waits ? left : 0);
     }
 
@@ -31,7 +31,8 @@ final class Gathering {
         }
     }
 
-    private static boolean mayWait(Arrival arrival, int minute) {
+    static boolean mayWait(Arrival arrival, long nowMillis) {
+ int minute = Minutes.of(nowMillis + CLOSING_MILLIS);
         return arrival.isMidMinute() && arrival.from().openMinute() == minute && !arrival.isFull();
     }
 }

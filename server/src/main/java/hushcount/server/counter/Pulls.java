@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import java.util.function.Consumer;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
@@ -23,7 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Pulls {
     private final DeltaFeed feed;
     private final MinuteDelays delays;
-    private final Runnable onArrival;
+    private final Consumer<Arrival> onArrival;
     private final Map<Cursor, Pull> open = new HashMap<>();
     /** At most one for each open pull. */
     private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
@@ -44,7 +45,7 @@ final class Pulls {
 
     private record Pull(BitSet shards, CompletableFuture<Outcome> outcome) {}
 
-    Pulls(DeltaFeed feed, MinuteDelays delays, Runnable onArrival) {
+    Pulls(DeltaFeed feed, MinuteDelays delays, Consumer<Arrival> onArrival) {
         this.delays = delays;
         this.feed = feed;
         this.onArrival = onArrival;
@@ -113,8 +114,9 @@ final class Pulls {
             if (came instanceof Deltas deltas && seals(from, deltas)) {
                 delays.sealCame(deltas.next().sealedMinute());
             }
-            arrived.add(new Arrival(from, shards, came));
-            onArrival.run();
+            Arrival arrival = new Arrival(from, shards, came);
+ arrived.add(arrival);
+ onArrival.accept(arrival);
         });
     }
 

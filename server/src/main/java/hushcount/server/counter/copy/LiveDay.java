@@ -1,5 +1,7 @@
 package hushcount.server.counter.copy;
 
+import hushcount.server.counter.file.KnownRuns;
+import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Checkpoint;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LiveDay implements AutoCloseable {
     private final DayTally tally;
     private final DayLog log;
+ private final KnownRuns knownRuns;
 
     /** Readers of the history never take it. */
     private final Lock lock = new ReentrantLock(true);
@@ -37,7 +40,8 @@ final class LiveDay implements AutoCloseable {
     /** The last minute that the journal has made durable. */
     private volatile int journaledMinute;
 
-    LiveDay(Journal journal, DayTally tally, DayLog log) {
+    LiveDay(Clock clock, Journal journal, DayTally tally, DayLog log) {
+ knownRuns = new KnownRuns(clock);
         tally.journalIn(journal::begin);
         this.tally = tally;
         this.log = log;
@@ -98,7 +102,7 @@ final class LiveDay implements AutoCloseable {
     }
 
     <T> T read(Function<History, T> reader) {
-        return tally.read(reader);
+        return tally.read(history -> reader.apply(history.with(knownRuns)));
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.Archive;
@@ -53,7 +54,8 @@ public final class ShardStore implements AutoCloseable {
     final ShardDirectory directory;
     final KeyHasher hasher;
 
-    private final int shard;
+    private final Clock clock;
+ private final int shard;
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
@@ -74,7 +76,7 @@ public final class ShardStore implements AutoCloseable {
 
     private record End(int minute, long digest) {}
 
-    public ShardStore(
+    public ShardStore(Clock clock, 
             int shard,
             Path root,
             KeyHasher hasher,
@@ -84,7 +86,8 @@ public final class ShardStore implements AutoCloseable {
             Semaphore restoring)
             throws IOException {
         this.restoring = restoring;
-        this.shard = shard;
+        this.clock = clock;
+ this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
@@ -373,8 +376,7 @@ public final class ShardStore implements AutoCloseable {
     LiveDay begin(Plan plan, int origin, int firstMinute, byte[] position) {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
-        LiveDay begun = new LiveDay(
-                journal,
+        LiveDay begun = new LiveDay(clock, journal,
                 new DayTally(identity, plan, hasher, pages, firstMinute, position),
                 new DayLog(directory.log(day)));
         live.put(day, begun);
@@ -404,7 +406,7 @@ public final class ShardStore implements AutoCloseable {
                 return Optional.empty();
             }
             Optional<Plan> plan = planOf(view, contents.commit().identity());
-            loaded = plan.isPresent() ? new LiveDay(journal, restore(contents, plan.get()), log) : null;
+            loaded = plan.isPresent() ? new LiveDay(clock, journal, restore(contents, plan.get()), log) : null;
             if (loaded != null) {
                 unusedLogs.deleteIfReplaced(loaded, view);
             }

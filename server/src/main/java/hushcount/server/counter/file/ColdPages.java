@@ -21,10 +21,10 @@ public final class ColdPages {
     private int touched;
 
     /** Call it just before the seeks. It loads the run's index, through which their paths would differ too. */
-    public ColdPages(Section run, KeyIndex keys) {
+    public ColdPages(Section run, KeyIndex keys, RunFacts facts) {
         content = run.content();
         // An archive's keys lie in the order of a secret hash, so nobody knows their neighbours.
-        if (keys instanceof KeyDirectory || !content.isMapped() || content.isLoaded()) {
+        if (keys instanceof KeyDirectory || facts.isInMemory(run)) {
             cold = new BitSet(0);
             return;
         }

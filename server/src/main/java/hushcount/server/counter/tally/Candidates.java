@@ -140,15 +140,29 @@ final class Candidates {
     private int gather(int end, long[] changed, KeyBatch batch) {
         int size = 0;
         int index = end;
-        while (index > 0 && size < KeyBatch.MOST) {
-            long record = records.address(--index);
-            int ordinal = ordinal(record);
-            gathered[size] = record;
-            batch.ordinals[size] = ordinal;
-            size += ((int) (changed[ordinal >>> 6] >>> ordinal) & 1) | (bar(record) - 1) >>> 31;
+        while (index > 0 && size <= KeyBatch.MOST - Long.SIZE) {
+            int first = (index - 1) & -Long.SIZE;
+            long group = records.address(first);
+            for (long due = dueAmong(group, index - first, changed); due != 0; due -= Long.highestOneBit(due)) {
+                long record = group + (long) (Long.SIZE - 1 - Long.numberOfLeadingZeros(due)) * Records.BYTES;
+                gathered[size] = record;
+                batch.ordinals[size++] = ordinal(record);
+            }
+            index = first;
         }
         batch.size = size;
         return index;
+    }
+
+    /** A bit for each of up to 64 records in a row. A release waits for this to pass all candidates, so it only reads. */
+    private static long dueAmong(long first, int count, long[] changed) {
+        long due = 0;
+        for (int i = 0; i < count; i++) {
+            long record = first + (long) i * Records.BYTES;
+            int ordinal = ordinal(record);
+            due |= (((changed[ordinal >>> 6] >>> ordinal) & 1) | (bar(record) - 1) >>> 31) << i;
+        }
+        return due;
     }
 
     private void test(long record, long count, int minute, Visitor listed, Visitor toSave) {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.counter.file.RunFacts;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -23,7 +24,15 @@ public record History(
         Salts salts,
         KeyIndex keys,
         List<Section> sections,
-        @Nullable NewestMinute newest) {
+        @Nullable NewestMinute newest, RunFacts runFacts) {
+    public History(Plan plan, Salts salts, KeyIndex keys, List<Section> sections, @Nullable NewestMinute newest) {
+        this(plan, salts, keys, sections, newest, RunFacts.FRESH);
+    }
+
+    public History with(RunFacts known) {
+        return new History(plan, salts, keys, sections, newest, known);
+    }
+
     public static History ofArchive(Plan plan, DayContents archive) {
         return new History(
                 plan,

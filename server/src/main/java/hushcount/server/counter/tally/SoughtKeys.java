@@ -81,8 +81,8 @@ public final class SoughtKeys {
         for (Section section : runs) {
             section.expectSeeks(keys.size());
             Run run = new Run(section);
-            long known = run.lastOrdinal() + 1L;
-            ColdPages cold = new ColdPages(section, history.keys());
+            long known = history.runFacts().lastOrdinal(section) + 1L;
+            ColdPages cold = new ColdPages(section, history.keys(), history.runFacts());
             for (long sought : byOrdinal) {
                 key = (int) sought;
                 if (ordinals[key] < known) {

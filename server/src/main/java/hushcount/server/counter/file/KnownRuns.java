@@ -1,0 +1,52 @@
+package hushcount.server.counter.file;
+
+import hushcount.env.Clock;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Remembers the {@link RunFacts} of one open log. Asking the system about every page of every run would make a look-up's cost
+ * grow with the day. Thread-safe.
+ */
+public final class KnownRuns implements RunFacts {
+    /** A run that was wholly in memory is taken to stay there for so long, unless a page that is drawn at random has left. */
+    private static final long TRUSTED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Clock clock;
+
+    // By a run's address. A log keeps its mappings until it is closed, so no two runs have the same.
+    private final Map<Long, Long> inMemoryAtNanos = new ConcurrentHashMap<>();
+    private final Map<Long, Integer> lastOrdinals = new ConcurrentHashMap<>();
+
+    public KnownRuns(Clock clock) {
+        this.clock = clock;
+    }
+
+    @Override
+    public boolean isInMemory(Section run) {
+        MemorySegment content = run.content();
+        if (!content.isMapped()) {
+            return true;
+        }
+        long now = clock.nanoTime();
+        Long seen = inMemoryAtNanos.get(content.address());
+        if (seen != null
+                && now - seen < TRUSTED_NANOS
+                && content.asSlice(ThreadLocalRandom.current().nextLong(content.byteSize()), 1).isLoaded()) {
+            return true;
+        }
+        boolean loaded = content.isLoaded();
+        inMemoryAtNanos.compute(content.address(), (_, _) -> loaded ? now : null);
+        return loaded;
+    }
+
+    @Override
+    public int lastOrdinal(Section run) {
+        return run.content().isMapped()
+                ? lastOrdinals.computeIfAbsent(run.content().address(), _ -> RunFacts.super.lastOrdinal(run))
+                : RunFacts.super.lastOrdinal(run);
+    }
+}
