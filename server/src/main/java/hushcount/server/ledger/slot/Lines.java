@@ -7,6 +7,10 @@ import hushcount.server.store.RawMemory;
  * the processor waits for many at once. A line then costs about a tenth of what it does alone.
  */
 final class Lines {
+    /** If this were final, the JIT could prove that a short loop never reaches it, and would drop that loop's loads. */
+    @SuppressWarnings("FieldCanBeFinal")
+    private static int impossibleSum = Integer.MIN_VALUE;
+
     private final long[] addresses;
     private int count;
 
@@ -18,16 +22,36 @@ final class Lines {
         addresses[count++] = address;
     }
 
+    void add(long first, long second) {
+        int at = count;
+        addresses[at] = first;
+        addresses[at + 1] = second;
+        count = at + 2;
+    }
+
     /** Loads the lines that were added, and forgets them. */
     void fetch() {
         int loaded = 0;
         for (int at = 0; at < count; at++) {
             loaded += RawMemory.getByte(addresses[at]);
         }
-        // The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere.
-        if (loaded == Integer.MIN_VALUE) {
+        keep(loaded);
+        count = 0;
+    }
+
+    /** Loads a stretch of memory. That also pays before it is written, since a store that misses the cache holds up all later ones. */
+    static void fetchAll(long address, int bytes) {
+        int loaded = 0;
+        for (int at = 0; at < bytes; at += RawMemory.LINE_BYTES) {
+            loaded += RawMemory.getByte(address + at);
+        }
+        keep(loaded);
+    }
+
+    /** The JIT drops loads whose values go nowhere, and a field of an object that does not escape is nowhere. */
+    private static void keep(int loaded) {
+        if (loaded == impossibleSum) {
             throw new AssertionError("too few bytes are loaded for this sum");
         }
-        count = 0;
     }
 }
