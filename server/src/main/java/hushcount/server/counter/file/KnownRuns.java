@@ -5,17 +5,21 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Remembers the {@link RunFacts} of one open log. Asking the system about every page of every run would make a look-up's cost
  * grow with the day. Thread-safe.
  */
 public final class KnownRuns implements RunFacts {
-    /** A run that was wholly in memory is taken to stay there for so long, unless a page that is drawn at random has left. */
+    /** A run that was wholly in memory is taken to stay there for so long, unless the one page that is probed has left. */
     private static final long TRUSTED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Spreads the probes evenly over a run of any size. */
+    private static final long GOLDEN_STEP = 0x9e37_79b9_7f4a_7c15L;
+
     private final Clock clock;
+    private final AtomicLong probes = new AtomicLong();
 
     // By a run's address. A log keeps its mappings until it is closed, so no two runs have the same.
     private final Map<Long, Long> inMemoryAtNanos = new ConcurrentHashMap<>();
@@ -35,7 +39,7 @@ public final class KnownRuns implements RunFacts {
         Long seen = inMemoryAtNanos.get(content.address());
         if (seen != null
                 && now - seen < TRUSTED_NANOS
-                && content.asSlice(ThreadLocalRandom.current().nextLong(content.byteSize()), 1).isLoaded()) {
+                && content.asSlice(Math.unsignedMultiplyHigh(probes.addAndGet(GOLDEN_STEP), content.byteSize()), 1).isLoaded()) {
             return true;
         }
         boolean loaded = content.isLoaded();

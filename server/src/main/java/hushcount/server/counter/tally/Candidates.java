@@ -1,5 +1,8 @@
 package hushcount.server.counter.tally;
 
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
+import java.util.BitSet;
 import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -22,12 +25,19 @@ import java.util.Objects;
  *
  * <p>Very many keys may need a bar at once: in a burst, at a start, or when the noise changes. So a key's first window is the
  * shortest, and the cost of its long one falls into one of the next minutes.
+ *
+ * <p>By evening there are millions, and a release should not wait for a pass over them. So a key <em>rests</em> while its count is
+ * under the {@linkplain #wakingCount waking count} and its bar is not. Resting keys get new bars, but a minute's end passes them
+ * by. One is watched again when a new bar is lower than that, or when a row takes its count that far.
  */
 final class Candidates {
     private static final int LONG_MINUTES = 256;
     private static final int SHORT_MINUTES = 64;
 
     private static final int FIRST_MINUTES = 8;
+
+    /** Nearly all bars are higher than so many floors, and most counts are lower. Any number gives the same listings. */
+    private static final int WAKING_FLOORS = 8;
 
     // A record: the ordinal | the bar, above the window's minutes less one | the key's address, a bit if unsaved, and
     // its length.
@@ -48,7 +58,14 @@ final class Candidates {
     private final KeyHasher hasher;
     private final Entries entries;
     private final Pages.Lease pages;
+    /** Those of the watched keys. */
     private final Records records;
+
+    /** A key that a row has woken has a new record among the watched. Its old one stays here until its window ends. */
+    private final Records resting;
+
+    private final BitSet restingOrdinals = new BitSet();
+    private final long wakingCount;
     private final long[] gathered = new long[KeyBatch.MOST];
     private Salts salts;
     private long nextKeyAddress;
@@ -69,6 +86,8 @@ final class Candidates {
         this.entries = entries;
         this.pages = pages;
         this.records = new Records(pages::resident);
+        this.resting = new Records(pages::resident);
+        this.wakingCount = WAKING_FLOORS * plan.calibration().floor(0);
         this.renewedFor = openMinute;
     }
 
@@ -87,7 +106,19 @@ final class Candidates {
         withoutBar++;
     }
 
-    /** To be called after {@link #add}, before anything else. It is apart so that the rows' loop is compiled without it. */
+    long wakingCount() {
+        return wakingCount;
+    }
+
+    /** To be called when a row takes a key to the waking count. */
+    void wake(int ordinal, byte[] key, int offset, int length) {
+        if (restingOrdinals.get(ordinal)) {
+            restingOrdinals.clear(ordinal);
+            add(ordinal, key, offset, length, true);
+        }
+    }
+
+    /** To be called after {@link #add} or {@link #wake}, before anything else. It is apart so that the rows' loop is compiled without it. */
     void setNewBars() {
         for (; withoutBar > 0; withoutBar--) {
             setBar(records.address(records.size() - withoutBar), FIRST_MINUTES);
@@ -100,14 +131,9 @@ final class Candidates {
             return;
         }
         renewedFor = minute;
-
-        for (int i = 0; i < records.size(); i++) {
-            long record = records.address(i);
-            int window = window(record);
-            if (minutesLeft(record, window) == window - 1 || bar(record) == STALE) {
-                setBar(record, window == FIRST_MINUTES ? LONG_MINUTES : window);
-            }
-        }
+        renewWhere(
+                record -> minutesLeft(record, window(record)) == window(record) - 1 || bar(record) == STALE,
+                window -> window == FIRST_MINUTES ? LONG_MINUTES : window);
     }
 
     /** The noise has changed from this minute on. */
@@ -115,9 +141,51 @@ final class Candidates {
         salts = newSalts;
         renewedFor = minute;
 
-        for (int i = 0; i < records.size(); i++) {
-            setBar(records.address(i), FIRST_MINUTES);
+        renewWhere(_ -> true, _ -> FIRST_MINUTES);
+    }
+
+    /** Sets new bars, and moves each key that gets one to where it now belongs. It goes down, since a gap is filled from the end. */
+    private void renewWhere(LongPredicate isDue, IntUnaryOperator nextWindow) {
+        int watched = records.size();
+        for (int i = resting.size() - 1; i >= 0; i--) {
+            long record = resting.address(i);
+            if (isDue.test(record)) {
+                renewResting(record, nextWindow.applyAsInt(window(record)));
+            }
         }
+        for (int i = watched - 1; i >= 0; i--) {
+            long record = records.address(i);
+            if (isDue.test(record)) {
+                renewWatched(record, nextWindow.applyAsInt(window(record)));
+            }
+        }
+    }
+
+    private void renewResting(long record, int window) {
+        if (restingOrdinals.get(ordinal(record))) {
+            setBar(record, window);
+            if (mayRest(record)) {
+                return;
+            }
+            restingOrdinals.clear(ordinal(record));
+            records.appendCopyOf(record);
+        }
+        resting.remove(record);
+    }
+
+    private void renewWatched(long record, int window) {
+        setBar(record, window);
+        if (mayRest(record)) {
+            restingOrdinals.set(ordinal(record));
+            resting.appendCopyOf(record);
+            records.remove(record);
+        }
+    }
+
+    private boolean mayRest(long record) {
+        return (ALL.get(JAVA_LONG_UNALIGNED, record + KEY) & UNSAVED) == 0
+                && bar(record) >= wakingCount
+                && entries.count(entries.at(ordinal(record))) < wakingCount;
     }
 
     /**
@@ -140,29 +208,15 @@ final class Candidates {
     private int gather(int end, long[] changed, KeyBatch batch) {
         int size = 0;
         int index = end;
-        while (index > 0 && size <= KeyBatch.MOST - Long.SIZE) {
-            int first = (index - 1) & -Long.SIZE;
-            long group = records.address(first);
-            for (long due = dueAmong(group, index - first, changed); due != 0; due -= Long.highestOneBit(due)) {
-                long record = group + (long) (Long.SIZE - 1 - Long.numberOfLeadingZeros(due)) * Records.BYTES;
-                gathered[size] = record;
-                batch.ordinals[size++] = ordinal(record);
-            }
-            index = first;
+        while (index > 0 && size < KeyBatch.MOST) {
+            long record = records.address(--index);
+            int ordinal = ordinal(record);
+            gathered[size] = record;
+            batch.ordinals[size] = ordinal;
+            size += ((int) (changed[ordinal >>> 6] >>> ordinal) & 1) | (bar(record) - 1) >>> 31;
         }
         batch.size = size;
         return index;
-    }
-
-    /** A bit for each of up to 64 records in a row. A release waits for this to pass all candidates, so it only reads. */
-    private static long dueAmong(long first, int count, long[] changed) {
-        long due = 0;
-        for (int i = 0; i < count; i++) {
-            long record = first + (long) i * Records.BYTES;
-            int ordinal = ordinal(record);
-            due |= (((changed[ordinal >>> 6] >>> ordinal) & 1) | (bar(record) - 1) >>> 31) << i;
-        }
-        return due;
     }
 
     private void test(long record, long count, int minute, Visitor listed, Visitor toSave) {
@@ -174,8 +228,7 @@ final class Candidates {
             byte[] key = key(record);
             if (plan.publisher(salts).firstListed(key, 0, key.length, minute, minute, count) == minute) {
                 listed.key(ordinal, key);
-                MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, Records.BYTES);
-                records.removeLast();
+                records.remove(record);
                 return;
             }
             store(record, window(record) == SHORT_MINUTES ? PASSED : STALE, SHORT_MINUTES);

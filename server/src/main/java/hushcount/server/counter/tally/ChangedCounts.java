@@ -24,14 +24,14 @@ final class ChangedCounts {
     }
 
     /**
-     * Adds the usual rows. Returns the number of those that may cross a floor, have a large count or got another key's
+     * Adds the usual rows. Returns the number of those that may cross a floor or the candidates' waking count, have a large count or got another key's
      * ordinal, which are {@link KeyBatch#left} for {@link #add}.
      */
-    int addPlainRows(KeyBatch batch, long[] deltas, long lowestFloor, long highestFloor) {
+    int addPlainRows(KeyBatch batch, long[] deltas, long lowestFloor, long highestFloor, long wakingCount) {
         makeRoomForBits();
         entries.fetch(batch);
         fetchBits(batch);
-        return addFetched(batch, deltas, lowestFloor, highestFloor);
+        return addFetched(batch, deltas, lowestFloor, highestFloor, wakingCount);
     }
 
     /** Returns the count before. */
@@ -102,7 +102,7 @@ final class ChangedCounts {
         }
     }
 
-    private int addFetched(KeyBatch batch, long[] deltas, long lowestFloor, long highestFloor) {
+    private int addFetched(KeyBatch batch, long[] deltas, long lowestFloor, long highestFloor, long wakingCount) {
         long added = 0;
         long earlier = 0;
         int left = 0;
@@ -112,8 +112,8 @@ final class ChangedCounts {
             long fingerprint = batch.fingerprints[i];
             long before = Entries.smallCount(entry);
             long after = before + deltas[i];
-            // Each comparison with a floor is hard to predict, so both end up in one sign.
-            boolean mayCross = ((before - highestFloor) & (lowestFloor - 1 - after)) < 0;
+            // Each comparison is hard to predict, so all end up in one sign.
+            boolean mayCross = (((before - highestFloor) & (lowestFloor - 1 - after)) | ((before - wakingCount) & (wakingCount - 1 - after))) < 0;
             if (mayCross || after >= Entries.LARGE || !Entries.matches(entry, tag, fingerprint)) {
                 batch.left[left++] = i;
             } else {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.store.RawMemory;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.store.MappedFiles;
 import hushcount.server.store.NativeMemory;
@@ -56,7 +57,13 @@ final class Records {
         return PER_PAGE - index % PER_PAGE;
     }
 
-    void removeLast() {
+    void appendCopyOf(long record) {
+        RawMemory.copy(record, append(), BYTES);
+    }
+
+    /** The last record takes its place. */
+    void remove(long record) {
+        RawMemory.copy(address(size - 1), record, BYTES);
         size--;
     }
 
