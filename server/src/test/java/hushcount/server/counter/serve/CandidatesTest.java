@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Section;
 import java.util.HexFormat;
