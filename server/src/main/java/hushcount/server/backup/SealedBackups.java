@@ -90,6 +90,11 @@ public final class SealedBackups implements DayBackups {
         this.cipher = new BackupCipher(secret, authority);
     }
 
+    /** What DAY.plan holds before it is sealed. */
+    public InputStream planFileOf(Day closed) throws IOException {
+        return new ByteArrayInputStream(Json.write(PlanFile.of(closed, catalogues.store())));
+    }
+
     public BackupCipher cipher() {
         return cipher;
     }
@@ -158,9 +163,14 @@ public final class SealedBackups implements DayBackups {
             }
             Part part = parse(file);
             if (part.shard() == PLAN && upload.shardsInStore()) {
-                restoreFromStore(upload.caller().name(), openJson(upload, in, ClosedDay.class));
+                restoreFromStore(
+                        upload.caller().name(),
+                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()));
             } else if (part.shard() == PLAN) {
-                restorePlan(upload.caller().name(), openJson(upload, in, ClosedDay.class), this::shardsAreIn);
+                restorePlan(
+                        upload.caller().name(),
+                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()),
+                        this::shardsAreIn);
             } else {
                 View view = await(controller.freshView());
                 closedDay(part, view);
@@ -232,7 +242,7 @@ public final class SealedBackups implements DayBackups {
     private InputStream read(Part part, View view) throws IOException {
         Day day = closedDay(part, view);
         if (part.shard() == PLAN) {
-            return new ByteArrayInputStream(Json.write(new ClosedDay(day)));
+            return planFileOf(day);
         }
         return archives.export(view, part.day(), part.shard());
     }

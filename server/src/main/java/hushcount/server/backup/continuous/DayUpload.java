@@ -4,14 +4,12 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
-import hushcount.server.control.orders.ClosedDay;
+import hushcount.server.backup.SealedBackups;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.server.store.BackupCipher;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,14 +31,14 @@ final class DayUpload {
 
     private final Environment env;
     private final Peers peers;
-    private final BackupCipher authority;
+    private final SealedBackups backups;
     /** By shard. Any other holder would have to send its whole log. */
     private final Map<Integer, String> lastUploaders = new ConcurrentHashMap<>();
 
-    DayUpload(Environment env, Peers peers, BackupCipher authority) {
+    DayUpload(Environment env, Peers peers, SealedBackups backups) {
         this.env = env;
         this.peers = peers;
-        this.authority = authority;
+        this.backups = backups;
     }
 
     /** Blocks until the store has the day up to the release. */
@@ -71,10 +69,8 @@ final class DayUpload {
                         .collect(Collectors.toMap(StoredFile::shard, file -> file)));
         // Sealed under the name that it has in any backup, so that it is restored in the same way.
         ByteArrayOutputStream plan = new ByteArrayOutputStream();
-        authority.seal(
-                Minutes.formatDay(day.number()) + ".plan",
-                new ByteArrayInputStream(Json.write(new ClosedDay(day.closedWith(release)))),
-                plan);
+        backups.cipher()
+                .seal(Minutes.formatDay(day.number()) + ".plan", backups.planFileOf(day.closedWith(release)), plan);
         round.bucket().put(next.planName(), plan.toByteArray());
         if (!day.closed()) {
             for (Checkpoint old : earlier) {
