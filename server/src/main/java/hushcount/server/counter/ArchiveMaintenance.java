@@ -29,6 +29,8 @@ final class ArchiveMaintenance implements AutoCloseable {
 
     /** Scrubbing takes about a hundredth of one core and of the disk's time. */
     private static final int PAUSE_PER_SCRUB = 100;
+    /** Time beyond this was a stall of the machine, which must not put off the search for damage a hundred times as long. */
+    private static final long MOST_NANOS_A_BYTE = 10;
 
     private final Environment env;
     private final Copies copies;
@@ -153,11 +155,13 @@ final class ArchiveMaintenance implements AutoCloseable {
             Collections.shuffle(toScrub, env.random());
         }
         long started = env.nanoTime();
-        while (!toScrub.isEmpty() && env.nanoTime() - started < TURN.toNanos()) {
+ long bytes = 0;
+ while (!toScrub.isEmpty() && env.nanoTime() - started < TURN.toNanos()) {
             ShardDay next = toScrub.removeLast();
-            next.shard().scrub(view, next.day());
+            bytes += next.shard().scrub(view, next.day());
         }
         long now = env.nanoTime();
-        nextScrubNanos = now + PAUSE_PER_SCRUB * (now - started) + (toScrub.isEmpty() ? BETWEEN_ROUNDS.toNanos() : 0);
+        long tookNanos = Math.min(now - started, TURN.toNanos() + bytes * MOST_NANOS_A_BYTE);
+ nextScrubNanos = now + PAUSE_PER_SCRUB * tookNanos + (toScrub.isEmpty() ? BETWEEN_ROUNDS.toNanos() : 0);
     }
 }
