@@ -41,6 +41,7 @@ public final class Snapshotter {
     private final Semaphore nodeTurn;
     private final Counter written;
     private volatile boolean requested;
+    private volatile boolean renewalRequested;
     private volatile boolean hurried;
     private volatile boolean segmentMustClose;
     /** Until a snapshot says so in its label. */
@@ -75,6 +76,11 @@ public final class Snapshotter {
 
     public void request() {
         requested = true;
+    }
+
+    /** Asks for a routine snapshot. */
+    public void renew() {
+        renewalRequested = true;
     }
 
     /** Also gets rid of the entries in the open segment. */
@@ -127,6 +133,7 @@ public final class Snapshotter {
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
         if ((requested
+                        || renewalRequested
                         || (driver.keepsStateInFiles()
                                 ? areLinksDue(logWeight)
                                 : isDue(logWeight, limit.snapshotBytes())))
@@ -203,7 +210,9 @@ public final class Snapshotter {
         OptionalLong due = purges.stream()
                 .filter(purge -> hurried
                         || (System.nanoTime() - purge.dueNanos() >= 0
-                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes()))
+                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes())
+                        || System.nanoTime() - purge.dueNanos()
+                                >= tuning.longestAbsence().toNanos())
                 .mapToLong(Purge::index)
                 .max();
         if (due.isPresent()) {
@@ -235,6 +244,7 @@ public final class Snapshotter {
     private void writeAsAsked(MachineDriver driver) throws IOException {
         boolean routine = !requested && !hurried && !isErasing();
         requested = false;
+        renewalRequested = false;
         hurried = false;
         try {
             write(driver, routine);
