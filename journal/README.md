@@ -50,6 +50,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [moves.md](moves.md) | Moving and splitting shards: growth, repair, the pause at a split, and a move that never finished |
 | | [paused-leader.md](paused-leader.md) | Why a paused leader cost more than a killed one, and the cure |
 | Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |
+| | [counter-journal.md](counter-journal.md) | What a release waits for, and its cost late in the day |
 | | [counter-rows.md](counter-rows.md) | What a row costs, the aim that it misses, and why rows still carry text |
 | | [ranking-time.md](ranking-time.md) | A ranking's time showed when a listed key was last played |
 | | [counter-shards.md](counter-shards.md) | Why each day has its own number of counter shards |

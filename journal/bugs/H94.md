@@ -1,4 +1,4 @@
-# H94: three large nodes took only a million light events a second
+# H94: three large nodes take only a million light events a second (open)
 
 **How it showed.** `bench/run peer --cases hushcount` was offered 1.5 million events a second. It acknowledged 0.94 to 1.19 million, on 6 of 32 cores.
 
@@ -15,10 +15,14 @@
 
 The disk was saturated, with about 500 bytes written and 280 read for each event. And each snapshot, of which the new ledger makes one every few seconds, read and synced every file of the outbox again, while applying waited for the newest to be written.
 
-**Fix.**
+**Changed so far.**
 
 - A snapshot reads at most one older outbox file in a minute, syncs none again, and waits for the newest on its own thread. With [G15](G15.md)'s fix, that raised the median from 175,100 to 204,000 events per CPU-second.
 - A few large machines start with up to three ledger shards each, which triples the time that an answer may take and the threads that judge.
+
+**What is left.** With nine shards the nodes reach 2.0 million events a second, where three reached 1.6. But about every 30 s the rate falls to 0.6 million, and five minutes averaged 1.15.
+The machine wrote about 550 MB a second over that run, and 3.0.0 writes half as much for an event. So the disk's lasting rate is the likely limit; it was not measured by itself.
+A copy writes about 62 bytes an event to its log, 55 to 70 to its listeners' files, 29 to its outbox, 9 to the counters' journal and 7 to their logs. The outbox repeats rows that the log holds, and would be the first to drop.
 
 **Not chosen.** Several lanes for one shard in the client would leave its one judging thread half busy or more. Sending as soon as 1 MiB waits was in the three runs with the first fix, and changes nothing in a backlog.
 
