@@ -40,8 +40,8 @@ public final class CounterBenchmark implements Callable<Integer> {
     private static final double NANOS_PER_MILLI = 1e6;
     private static final int MINUTES_BETWEEN_MERGES = 12;
     private static final int TIMED_MINUTES = 12;
- private static final int TIMED_LOOK_UPS = 5000;
- private static final Duration QUIET = Duration.ofSeconds(1);
+    private static final int TIMED_LOOK_UPS = 5000;
+    private static final Duration QUIET = Duration.ofSeconds(1);
 
     @Option(names = "--shards", description = "Counter shards on the node.")
     private int shards = 6;

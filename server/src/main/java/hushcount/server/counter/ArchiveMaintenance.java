@@ -155,13 +155,13 @@ final class ArchiveMaintenance implements AutoCloseable {
             Collections.shuffle(toScrub, env.random());
         }
         long started = env.nanoTime();
- long bytes = 0;
- while (!toScrub.isEmpty() && env.nanoTime() - started < TURN.toNanos()) {
+        long bytes = 0;
+        while (!toScrub.isEmpty() && env.nanoTime() - started < TURN.toNanos()) {
             ShardDay next = toScrub.removeLast();
             bytes += next.shard().scrub(view, next.day());
         }
         long now = env.nanoTime();
         long tookNanos = Math.min(now - started, TURN.toNanos() + bytes * MOST_NANOS_A_BYTE);
- nextScrubNanos = now + PAUSE_PER_SCRUB * tookNanos + (toScrub.isEmpty() ? BETWEEN_ROUNDS.toNanos() : 0);
+        nextScrubNanos = now + PAUSE_PER_SCRUB * tookNanos + (toScrub.isEmpty() ? BETWEEN_ROUNDS.toNanos() : 0);
     }
 }

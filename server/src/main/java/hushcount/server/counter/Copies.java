@@ -98,7 +98,8 @@ final class Copies implements AutoCloseable {
                 byShard.put(
                         shard,
                         new ShardCopy(
-                                new ShardStore(env,
+                                new ShardStore(
+                                        env,
                                         shard,
                                         directory(shard),
                                         hasher,

@@ -45,8 +45,8 @@ final class Driver implements AutoCloseable {
     private final ExecutorService recoveries;
     private boolean inLull;
 
- /** Whether the thread sleeps until its next round, and then takes whatever has arrived. */
- private volatile boolean isGathering;
+    /** Whether the thread sleeps until its next round, and then takes whatever has arrived. */
+    private volatile boolean isGathering;
 
     Driver(
             Environment env,
@@ -109,7 +109,7 @@ final class Driver implements AutoCloseable {
         long now = env.currentTimeMillis();
         Duration wait = wasWoken ? Duration.ZERO : gathering.left(pulls.waiting(), now);
         if (wait.isPositive()) {
- isGathering = true;
+            isGathering = true;
             return wait;
         }
         Collection<ShardCopy> held = copies.all();

@@ -17,7 +17,7 @@ final class Gathering {
 
     Duration left(Collection<Arrival> waiting, long nowMillis) {
         long left = lastRoundMillis + ROUND_MILLIS - nowMillis;
-        
+
         boolean waits = left > 0
                 && left <= ROUND_MILLIS
                 && !waiting.isEmpty()
@@ -32,7 +32,7 @@ final class Gathering {
     }
 
     static boolean mayWait(Arrival arrival, long nowMillis) {
- int minute = Minutes.of(nowMillis + CLOSING_MILLIS);
+        int minute = Minutes.of(nowMillis + CLOSING_MILLIS);
         return arrival.isMidMinute() && arrival.from().openMinute() == minute && !arrival.isFull();
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import java.util.function.Consumer;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /**
  * Keeps one pull open for each cursor that some copy wants, on behalf of all the copies that want it. Copies that move
@@ -115,8 +115,8 @@ final class Pulls {
                 delays.sealCame(deltas.next().sealedMinute());
             }
             Arrival arrival = new Arrival(from, shards, came);
- arrived.add(arrival);
- onArrival.accept(arrival);
+            arrived.add(arrival);
+            onArrival.accept(arrival);
         });
     }
 

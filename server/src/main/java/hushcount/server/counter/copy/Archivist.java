@@ -76,18 +76,19 @@ public final class Archivist {
     }
 
     /** Reads a day's file afresh, and notes any damage. Returns about how many bytes that took. */
- public long scrub(View view, int day) {
+    public long scrub(View view, int day) {
         try {
             LiveDay live = store.live(day);
             if (live != null) {
                 live.verifyLog();
             } else if (store.archivedDays().contains(day)) {
                 scrubArchive(view, day);
-                store.noteSoundArchive(day); }
- return PeerFiles.bytesOf(store, day);
- } catch (IOException | DamageException | InternalError e) {
- store.noteDamage(day, e);
- return 0;
+                store.noteSoundArchive(day);
+            }
+            return PeerFiles.bytesOf(store, day);
+        } catch (IOException | DamageException | InternalError e) {
+            store.noteDamage(day, e);
+            return 0;
         }
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.counter.file.KnownRuns;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.privacy.noise.Salts;
@@ -8,6 +7,7 @@ import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.KnownRuns;
 import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.journal.ClosedMinute;
 import hushcount.server.counter.journal.Journal;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LiveDay implements AutoCloseable {
     private final DayTally tally;
     private final DayLog log;
- private final KnownRuns knownRuns;
+    private final KnownRuns knownRuns;
 
     /** Readers of the history never take it. */
     private final Lock lock = new ReentrantLock(true);
@@ -41,7 +41,7 @@ final class LiveDay implements AutoCloseable {
     private volatile int journaledMinute;
 
     LiveDay(Clock clock, Journal journal, DayTally tally, DayLog log) {
- knownRuns = new KnownRuns(clock);
+        knownRuns = new KnownRuns(clock);
         tally.journalIn(journal::begin);
         this.tally = tally;
         this.log = log;

@@ -58,7 +58,7 @@ public final class ShardStore implements AutoCloseable {
     final PriceTables priceTables;
 
     private final Clock clock;
- private final int shard;
+    private final int shard;
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
@@ -79,7 +79,8 @@ public final class ShardStore implements AutoCloseable {
 
     private record End(int minute, long digest) {}
 
-    public ShardStore(Clock clock, 
+    public ShardStore(
+            Clock clock,
             int shard,
             Path root,
             KeyHasher hasher,
@@ -92,7 +93,7 @@ public final class ShardStore implements AutoCloseable {
         this.priceTables = priceTables;
         this.restoring = restoring;
         this.clock = clock;
- this.shard = shard;
+        this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
@@ -381,7 +382,9 @@ public final class ShardStore implements AutoCloseable {
     LiveDay begin(Plan plan, int origin, int firstMinute, byte[] position) {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
-        LiveDay begun = new LiveDay(clock, journal,
+        LiveDay begun = new LiveDay(
+                clock,
+                journal,
                 new DayTally(identity, plan, hasher, pages, firstMinute, position),
                 new DayLog(directory.log(day)));
         live.put(day, begun);

@@ -39,7 +39,8 @@ public final class KnownRuns implements RunFacts {
         Long seen = inMemoryAtNanos.get(content.address());
         if (seen != null
                 && now - seen < TRUSTED_NANOS
-                && content.asSlice(Math.unsignedMultiplyHigh(probes.addAndGet(GOLDEN_STEP), content.byteSize()), 1).isLoaded()) {
+                && content.asSlice(Math.unsignedMultiplyHigh(probes.addAndGet(GOLDEN_STEP), content.byteSize()), 1)
+                        .isLoaded()) {
             return true;
         }
         boolean loaded = content.isLoaded();

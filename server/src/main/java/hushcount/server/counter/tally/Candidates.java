@@ -1,8 +1,5 @@
 package hushcount.server.counter.tally;
 
-import java.util.function.IntUnaryOperator;
-import java.util.function.LongPredicate;
-import java.util.BitSet;
 import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -15,7 +12,10 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.Pages;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
 
 /**
  * The keys that have reached the floor and are not listed yet, with their bytes. Each has a bar: a count below which it

@@ -113,7 +113,9 @@ final class ChangedCounts {
             long before = Entries.smallCount(entry);
             long after = before + deltas[i];
             // Each comparison is hard to predict, so all end up in one sign.
-            boolean mayCross = (((before - highestFloor) & (lowestFloor - 1 - after)) | ((before - wakingCount) & (wakingCount - 1 - after))) < 0;
+            boolean mayCross = (((before - highestFloor) & (lowestFloor - 1 - after))
+                            | ((before - wakingCount) & (wakingCount - 1 - after)))
+                    < 0;
             if (mayCross || after >= Entries.LARGE || !Entries.matches(entry, tag, fingerprint)) {
                 batch.left[left++] = i;
             } else {

@@ -30,14 +30,18 @@ final class CountSums {
     }
 
     void add(int ordinal, long delta) {
-        if (ordinal >= firstOnDisk) { sums[ordinal >>> PAGE_BITS] += delta; }
+        if (ordinal >= firstOnDisk) {
+            sums[ordinal >>> PAGE_BITS] += delta;
+        }
     }
 
     /** Checks the page that holds an ordinal, and returns the first ordinal after it. */
     int verifyPageOf(int ordinal, int entries, IntToLongFunction counts) {
         int first = ordinal & -PER_PAGE;
-        if (first < firstOnDisk) { return firstOnDisk; }
- long sum = 0;
+        if (first < firstOnDisk) {
+            return firstOnDisk;
+        }
+        long sum = 0;
         for (int each = first; each < Math.min(entries, first + PER_PAGE); each++) {
             sum += counts.applyAsLong(each);
         }

@@ -30,7 +30,8 @@ final class Entries {
 
     Entries(Pages.Lease pages) {
         this.pages = pages;
-        records = new Records(this::newPage); }
+        records = new Records(this::newPage);
+    }
 
     private long newPage() {
         long page = pages.pageable();

@@ -1,11 +1,11 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.counter.file.RunFacts;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Run;
+import hushcount.server.counter.file.RunFacts;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import java.util.ArrayList;
@@ -24,7 +24,8 @@ public record History(
         Salts salts,
         KeyIndex keys,
         List<Section> sections,
-        @Nullable NewestMinute newest, RunFacts runFacts) {
+        @Nullable NewestMinute newest,
+        RunFacts runFacts) {
     public History(Plan plan, Salts salts, KeyIndex keys, List<Section> sections, @Nullable NewestMinute newest) {
         this(plan, salts, keys, sections, newest, RunFacts.FRESH);
     }

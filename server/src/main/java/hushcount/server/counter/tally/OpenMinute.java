@@ -199,7 +199,7 @@ final class OpenMinute {
         rows.hash(hasher);
         keys.internTags(rows.keys);
         int left = counts.addPlainRows(rows.keys, rows.deltas, lowestFloor, highestFloor, candidates.wakingCount());
- for (int next = left - 1; next >= 0; next--) {
+        for (int next = left - 1; next >= 0; next--) {
             addRow(rows, rows.keys.left[next]);
         }
         trail.addRows(rows.keys.ordinals, rows.deltas, rows.keys.size);
@@ -214,6 +214,9 @@ final class OpenMinute {
         long before = counts.add(ordinal, tag, fingerprint, rows.deltas[i]);
         long floor = plan.calibration().floor(KeyCodec.keyIndex(rows.bytes, rows.offsets[i]));
         if (before < floor && before + rows.deltas[i] >= floor) {
-            candidates.add(ordinal, rows.bytes, rows.offsets[i], rows.lengths[i], false); } else if (before + rows.deltas[i] >= candidates.wakingCount()) { candidates.wake(ordinal, rows.bytes, rows.offsets[i], rows.lengths[i]); }
+            candidates.add(ordinal, rows.bytes, rows.offsets[i], rows.lengths[i], false);
+        } else if (before + rows.deltas[i] >= candidates.wakingCount()) {
+            candidates.wake(ordinal, rows.bytes, rows.offsets[i], rows.lengths[i]);
+        }
     }
 }

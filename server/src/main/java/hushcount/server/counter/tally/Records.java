@@ -1,9 +1,9 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.store.RawMemory;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.store.MappedFiles;
 import hushcount.server.store.NativeMemory;
+import hushcount.server.store.RawMemory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -29,10 +29,10 @@ final class Records {
     }
 
     int capacity() {
- return pageCount * PER_PAGE;
-}
+        return pageCount * PER_PAGE;
+    }
 
-/** Takes the pages for so many more records. It is apart so that loops which append are compiled without it. */
+    /** Takes the pages for so many more records. It is apart so that loops which append are compiled without it. */
     void reserve(int more) {
         while (size + more > capacity()) {
             long[] known = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);

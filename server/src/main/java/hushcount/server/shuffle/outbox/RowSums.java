@@ -1,8 +1,8 @@
 package hushcount.server.shuffle.outbox;
 
-import hushcount.wire.LittleEndian;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.LittleEndian;
 import hushcount.wire.ShortBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,8 +44,6 @@ public final class RowSums {
     private int[] slots = new int[FEWEST_SLOTS];
 
     private int count;
-
-    
 
     /** The memory that the rows take. Callers keep it under 32 MiB. */
     public int bytes() {
@@ -122,7 +120,7 @@ public final class RowSums {
 
     /** The offset of a row that may have the key, or else a number with higher bits. */
     private int likelyRow(long hash) {
- int found = slots[(int) hash & (slots.length - 1)] ^ check(hash);
+        int found = slots[(int) hash & (slots.length - 1)] ^ check(hash);
         return (found - 1) | (found & ~OFFSET_MASK);
     }
 

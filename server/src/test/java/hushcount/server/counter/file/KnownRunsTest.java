@@ -1,6 +1,5 @@
 package hushcount.server.counter.file;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +27,8 @@ class KnownRunsTest implements Clock {
     /** Cutting the file short takes pages out of the memory on any file system. */
     @ParameterizedTest(name = "{0} MiB are left after {1} s")
     @CsvSource({"0, 0", "6, 1"})
-    void theLossOfAllPagesShowsAtOnceAndThatOfSomeWithinASecond(long leftMebibytes, int seconds, @TempDir Path root) throws IOException {
+    void theLossOfAllPagesShowsAtOnceAndThatOfSomeWithinASecond(long leftMebibytes, int seconds, @TempDir Path root)
+            throws IOException {
         try (FileChannel file = FileChannel.open(Files.write(root.resolve("log"), new byte[BYTES]), READ, WRITE);
                 Arena arena = Arena.ofConfined()) {
             MemorySegment content = file.map(FileChannel.MapMode.READ_ONLY, 0, BYTES, arena);

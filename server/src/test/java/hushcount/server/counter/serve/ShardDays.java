@@ -55,14 +55,15 @@ final class ShardDays {
     }
 
     static DayTally empty(Path root) {
- return empty(root, PLAN);
-}
+        return empty(root, PLAN);
+    }
 
- static DayTally empty(Path root, Plan plan) {
+    static DayTally empty(Path root, Plan plan) {
         HashRange any = new HashRange(0, -1);
         Origin origin = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, any), new Origin.Shard(2, any)));
         return new DayTally(
-                new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan,
+                new Identity(0, DAY, MIDNIGHT, plan.fingerprint()),
+                plan,
                 HASHER,
                 new Pages(root, Environment.SYSTEM.memoryBytes()),
                 MIDNIGHT,

@@ -1,6 +1,5 @@
 package hushcount.server.shuffle.outbox;
 
-import java.util.stream.IntStream;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RowSumsTest {
