@@ -82,6 +82,11 @@ public final class Model {
         return Dice.roll(Dice.roll(seed, 0), purpose.name().hashCode());
     }
 
+    /** The bots are the last listeners. */
+    public boolean isBot(int listener) {
+        return audience.isBot(listener);
+    }
+
     public Shape shape() {
         return shape;
     }

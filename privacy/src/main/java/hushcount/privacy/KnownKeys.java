@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,9 @@ public final class KnownKeys {
 
     /** Listed items in listed markets are nearly all tiny beyond this many for each listed key. */
     private static final int CROSSINGS_PER_ROW = 8;
+
+    /** In standard deviations. Noise alone gives an unlisted key such a count once in 700, and then it only gets a useless price. */
+    private static final double LEAST_LOOKED_UP = 3;
 
     /** What self-set caps aim for. */
     private static final double USUAL_REFUSED_SHARE = 0.15;
@@ -131,12 +135,33 @@ public final class KnownKeys {
         }
     }
 
+    /**
+     * Gives the main keys whose counts of the day before are worth looking up, once all listed rows are in. Prices gain most on keys
+     * that were a little too small to be listed, and those are often a listed item in a smaller market.
+     */
+    public void forEachToLookUp(Calibration before, Consumer<byte[]> lookUp) {
+        if (parameters.caps().canHavePrices()
+                && hasMainKeyOf(before)
+                && fieldsOf(0).contains(itemField)) {
+            cross(0, listedItems(), listedMarkets(0), (key, _) -> lookUp.accept(key));
+        }
+    }
+
+    /** Takes the published count of such a key, unless it was listed. One that stands out from the noise counts as a listed row. */
+    public void addUnlisted(Calibration before, byte[] key, long count) {
+        if ((double) count >= LEAST_LOOKED_UP * before.stddev(0, Activity.MINUTE)) {
+            addListed(before, key, count);
+        }
+    }
+
+    private boolean hasMainKeyOf(Calibration before) {
+        return before.parameters().keys().getFirst().fields().equals(fieldsOf(0));
+    }
+
     /** Takes the share of the day before's events that its published tallies show as refused. It foretells today's if the caps are the same. */
     public void addRefusedShare(Calibration before, double refused) {
         Caps earlier = before.parameters().caps().unpriced();
-        if (earlier.fixed().equals(parameters.caps().fixed())
-                && !earlier.prefersKnownKeys()
-                && before.parameters().keys().getFirst().fields().equals(fieldsOf(0))) {
+        if (earlier.fixed().equals(parameters.caps().fixed()) && !earlier.prefersKnownKeys() && hasMainKeyOf(before)) {
             mainLadder = ListingLadder.forRefusedShare(refused);
             refusedShare = refused;
         }

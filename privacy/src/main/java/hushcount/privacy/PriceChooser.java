@@ -7,7 +7,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
- * Solves for a day's {@link Prices} from the listed rows of the day before. Those are published, so it costs no privacy.
+ * Solves for a day's {@link Prices} from published counts of the day before, so it costs no privacy.
  *
  * <p>Most events fall on keys that are far too small to read, or so large that they have accuracy to spare. Less noise is worth
  * most to the keys between those. Their prices are paid for with more points, and so with more noise on every other key.

@@ -11,14 +11,16 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * What a day hands to the next.
  *
  * @param listed the published counts of the keys that were listed when the next plan was made
+ * @param unlisted those of the others, if they have at least as many events as their noise
  */
-record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
+record DayBefore(Trial trial, Map<Long, Long> listed, Map<Long, Long> unlisted, Parameters next) {
     static DayBefore simulate(Model model, Parameters parameters, long seed) {
         GeneratedPopulation population = new GeneratedPopulation(model);
         Trial trial = new Trial(parameters, population, seed);
@@ -27,21 +29,25 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
 
     static DayBefore of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
         Map<Long, Long> listed = new ConcurrentSkipListMap<>();
+        Map<Long, Long> unlisted = new ConcurrentHashMap<>();
+        double noise = trial.plan().calibration().stddev(0, Activity.MINUTE);
         simulation.forEachKey(
                 () -> new Releases(simulation, trial).knowing(knownKeys), (Releases releases, KeyDay key) -> {
-                    if (releases.mayList(key) && releases.publish(key) <= Activity.MINUTE) {
-                        listed.put(key.key(), releases.counts()[Activity.MINUTE]);
+                    if ((double) key.total() >= noise) {
+                        boolean isListed = releases.publish(key) <= Activity.MINUTE;
+                        (isListed ? listed : unlisted).put(key.key(), releases.counts()[Activity.MINUTE]);
                     }
                 });
-        return new DayBefore(trial, listed, trial.dayAfter(1));
+        return new DayBefore(trial, listed, unlisted, trial.dayAfter(1));
     }
 
     /** The next day, if a catalogue says that these tracks come out. */
     PlannedDay plan(List<Integer> releases) {
-        return PlannedDay.after(trial, 1, listed, next, releases);
+        return PlannedDay.after(trial, 1, listed, unlisted, next, releases);
     }
 
     PlannedDay planWithoutPrices() {
-        return PlannedDay.after(trial, 1, listed, next.withCaps(next.caps().forbiddingPrices()), List.of());
+        return PlannedDay.after(
+                trial, 1, listed, unlisted, next.withCaps(next.caps().forbiddingPrices()), List.of());
     }
 }

@@ -25,8 +25,11 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -35,6 +38,9 @@ import picocli.CommandLine.Option;
 /**
  * How well one configuration answers a label's questions on a heavy day. A sample of listeners gives the share of events that the
  * caps keep, pooled over all keys of about the question's size. The product's noise is then drawn for a key of that size.
+ *
+ * <p>Bots are not pooled, since their loops lie on a few keys, which lose nearly all. Every farm of them is sampled, and each draw takes
+ * the next artist or label with its own bots.
  */
 @Command(
         name = "questions",
@@ -45,6 +51,12 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     private static final int RELEASE_MINUTE = 300;
     private static final int ARTIST_LISTENERS = 7000;
     private static final int LABEL_TRACKS = 2000;
+
+    /** A farm has twice as many. */
+    private static final int BOTS_PER_SAMPLED = 100;
+
+    /** A key with so many events in the sample has a kept share of its own. That of a smaller one would be mostly chance. */
+    private static final int CONVINCING_EVENTS = 20_000;
 
     // The truths of the questions as they were asked. Generated keys of those sizes have more events, and so would hide
     // the noise.
@@ -76,7 +88,23 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         Parameters parameters = settings.watch().addTo(settings.privacy(), "track");
         Model model = new Model(Shape.TIDEWELL_FANS, seed);
         Calibration calibration = Calibration.of(parameters);
-        RollupSample sample = new RollupSample(model, DAY, calibration, listeners, seed);
+        int everyone = model.shape().listeners();
+        RollupSample sample = new RollupSample(
+                model,
+                DAY,
+                calibration,
+                new SplittableRandom(seed)
+                        .ints(0, everyone)
+                        .filter(listener -> !model.isBot(listener))
+                        .limit(listeners)
+                        .toArray());
+        RollupSample bots = new RollupSample(
+                model,
+                DAY,
+                calibration,
+                IntStream.iterate(everyone - 1, model::isBot, bot -> bot - BOTS_PER_SAMPLED)
+                        .toArray());
+        double scale = (double) everyone / listeners;
         Publisher publisher = new Publisher(new DayPlan(
                 0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4))));
         Figures figures = new Figures();
@@ -84,7 +112,7 @@ public final class QuestionsBenchmark implements Callable<Integer> {
             figures.put("minutes_at_" + perHour, minutesUntilReadable(publisher, sample, perHour));
         }
         Events firstPlays = Events.sumOf(sample.firstPlays.stream().limit(15));
-        Events artists = artistsOfThatSize(sample, model);
+
         figures.put(
                         "album_first_plays",
                         new Question(publisher, sample.watched, RELEASE_MINUTE + 14, 12)
@@ -95,11 +123,12 @@ public final class QuestionsBenchmark implements Callable<Integer> {
                                 .about(ALBUM_SAVES, sample.albumSaves))
                 .put(
                         "artist_week",
-                        new Question(publisher, sample.artists, Tree.MINUTES - 1, 7).about(ARTIST_WEEK, artists))
+                        new Question(publisher, sample.artists, Tree.MINUTES - 1, 7)
+                                .about(ARTIST_WEEK, artistsOfThatSize(sample, scale), scale, bots.byArtist))
                 .put(
                         "label_week",
                         new Question(publisher, sample.labels, Tree.MINUTES - 1, 7)
-                                .about(LABEL_WEEK, labelsOfThatSize(sample, model)))
+                                .about(LABEL_WEEK, labelsOfThatSize(sample, model), scale, bots.byLabel))
                 .put("least_kept_of_large_artists", leastKept(sample.byArtist))
                 .put("least_kept_of_large_labels", leastKept(sample.byLabel));
         if (regionEvents > 0) {
@@ -111,13 +140,16 @@ public final class QuestionsBenchmark implements Callable<Integer> {
 
     /** A sum of so many published values, which are a rollup's keys or its days. */
     private record Question(Publisher publisher, int keyIndex, int minute, int values) {
-        /** The relative error against the raw truth that nine draws in ten stay within. */
-        double error(double truth, double kept) {
+        /** The relative error against the raw truth that nine draws in ten stay within. The draws go round the keys' kept shares. */
+        double error(double truth, double... kept) {
             return IntStream.range(0, DRAWS)
-                    .mapToDouble(draw -> IntStream.range(0, values)
-                            .mapToDouble(value -> noise(draw * values + value))
-                            .sum())
-                    .map(noise -> Math.abs(kept - 1 + noise / truth))
+                    .mapToDouble(draw -> kept[draw % kept.length]
+                            - 1
+                            + IntStream.range(0, values)
+                                            .mapToDouble(value -> noise(draw * values + value))
+                                            .sum()
+                                    / truth)
+                    .map(Math::abs)
                     .sorted()
                     .toArray()[DRAWS * 9 / 10];
         }
@@ -128,13 +160,25 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         }
 
         Figures about(double truth, Events events) {
+            return about(truth, events, new double[] {events.kept()});
+        }
+
+        Figures about(double truth, Map<Integer, Events> ofPeople, double scale, Map<Integer, Events> ofBots) {
+            return about(truth, Events.sumOf(ofPeople.values().stream()), keptByKey(ofPeople, scale, ofBots));
+        }
+
+        private Figures about(double truth, Events ofPeople, double[] kept) {
             return new Figures()
-                    .put("kept", events.kept())
                     .put(
                             "past_per_key",
-                            events.pastPerKey().doubleValue() / events.raw().doubleValue())
+                            ofPeople.pastPerKey().doubleValue() / ofPeople.raw().doubleValue())
+                    .put("keys", kept.length)
+                    .put("kept", DoubleStream.of(kept).sorted().toArray()[kept.length / 2])
+                    .put(
+                            "keys_that_lose_half",
+                            DoubleStream.of(kept).filter(share -> share < 0.5).count())
                     .put("noise", error(truth, 1))
-                    .put("error", error(truth, events.kept()));
+                    .put("error", error(truth, kept));
         }
     }
 
@@ -152,20 +196,36 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         return 1;
     }
 
-    private Events artistsOfThatSize(RollupSample sample, Model model) {
-        double inSample = (double) ARTIST_LISTENERS * listeners / model.shape().listeners();
-        return Events.sumOf(sample.byArtist.values().stream()
-                .filter(artist -> isAbout(artist.listeners().doubleValue(), inSample)));
+    /** The share of each key's raw events that the caps keep, from the people's events and the bots'. */
+    private static double[] keptByKey(Map<Integer, Events> ofPeople, double scale, Map<Integer, Events> ofBots) {
+        double pooled = Events.sumOf(ofPeople.values().stream()).kept();
+        return ofPeople.entrySet().stream()
+                .mapToDouble(key -> {
+                    Events people = key.getValue();
+                    Events bots = ofBots.getOrDefault(key.getKey(), new Events());
+                    double raw = scale * people.raw().doubleValue();
+                    double kept = people.raw().sum() >= CONVINCING_EVENTS ? people.kept() : pooled;
+                    return (kept * raw + BOTS_PER_SAMPLED * bots.counted().doubleValue())
+                            / (raw + BOTS_PER_SAMPLED * bots.raw().doubleValue());
+                })
+                .toArray();
     }
 
-    private static Events labelsOfThatSize(RollupSample sample, Model model) {
+    private static Map<Integer, Events> artistsOfThatSize(RollupSample sample, double scale) {
+        Map<Integer, Events> artists = new TreeMap<>(sample.byArtist);
+        artists.values().removeIf(artist -> !isAbout(scale * artist.listeners().doubleValue(), ARTIST_LISTENERS));
+        return artists;
+    }
+
+    private static Map<Integer, Events> labelsOfThatSize(RollupSample sample, Model model) {
         Discography discography = model.discography().orElseThrow();
         Map<Integer, Long> tracks = IntStream.range(0, discography.oldTracks())
                 .boxed()
                 .collect(Collectors.groupingBy(discography::labelOf, Collectors.counting()));
-        return Events.sumOf(sample.byLabel.entrySet().stream()
-                .filter(label -> isAbout(tracks.getOrDefault(label.getKey(), 0L).doubleValue(), LABEL_TRACKS))
-                .map(Map.Entry::getValue));
+        Map<Integer, Events> labels = new TreeMap<>(sample.byLabel);
+        labels.keySet()
+                .removeIf(label -> !isAbout(tracks.getOrDefault(label, 0L).doubleValue(), LABEL_TRACKS));
+        return labels;
     }
 
     private static boolean isAbout(double size, double wanted) {

@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -29,7 +28,7 @@ final class RollupSample {
     /** Shorter releases are no albums. */
     private static final int LEAST_ALBUM_TRACKS = 8;
 
-    private static final int LISTENERS_IN_TASK = 500;
+    private static final int LISTENERS_IN_TASK = 50;
 
     /**
      * Some events, before and after the caps.
@@ -83,7 +82,7 @@ final class RollupSample {
     private final int[] perKey;
     private final Map<Integer, Release> releases;
 
-    RollupSample(Model model, int day, Calibration calibration, int listeners, long seed) {
+    RollupSample(Model model, int day, Calibration calibration, int[] listeners) {
         this.model = model.onDay(day);
         this.calibration = calibration;
         perKey = IntStream.range(0, calibration.floors().size())
@@ -95,15 +94,12 @@ final class RollupSample {
         labels = rollupWith("label");
         albums = rollupWith("album");
         watched = rollupWith(WatchList.FIELD);
-        IntStream.range(0, Math.ceilDiv(listeners, LISTENERS_IN_TASK))
+        IntStream.range(0, Math.ceilDiv(listeners.length, LISTENERS_IN_TASK))
                 .parallel()
                 .forEach(task -> {
                     Listener listener = new Listener();
-                    new SplittableRandom(seed << Integer.SIZE | task)
-                            .ints(
-                                    Math.min(LISTENERS_IN_TASK, listeners - task * LISTENERS_IN_TASK),
-                                    0,
-                                    model.shape().listeners())
+                    Arrays.stream(listeners, task * LISTENERS_IN_TASK, listeners.length)
+                            .limit(LISTENERS_IN_TASK)
                             .forEach(listener::play);
                 });
     }

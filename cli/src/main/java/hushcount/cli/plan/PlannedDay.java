@@ -28,14 +28,22 @@ public record PlannedDay(Calibration calibration, Prices prices, Map<Long, Doubl
      *
      * @param scale how many real listeners each of that population's stands for
      * @param listed the published counts of its keys that were listed at {@link Activity#MINUTE}
+     * @param unlisted the same of other keys, as far as they are known
      * @param day with the caps that were chosen for the new day
      * @param releases the tracks that a catalogue says come out
      */
     public static PlannedDay after(
-            Trial before, double scale, Map<Long, Long> listed, Parameters day, List<Integer> releases) {
+            Trial before,
+            double scale,
+            Map<Long, Long> listed,
+            Map<Long, Long> unlisted,
+            Parameters day,
+            List<Integer> releases) {
         Calibration earlier = before.plan().calibration();
         KnownKeys known = new KnownKeys(day, "track");
         listed.forEach((key, count) -> known.addListed(earlier, before.nameOf(key), count));
+        known.forEachToLookUp(
+                earlier, key -> known.addUnlisted(earlier, key, unlisted.getOrDefault(numberOf(key), 0L)));
         Releases tallies = new Releases(before, scale);
         tallies.mostRefusedShare(Activity.MINUTE).ifPresent(share -> known.addRefusedShare(earlier, share));
         OptionalDouble counted = tallies.countedEvents(Activity.MINUTE);
@@ -43,17 +51,18 @@ public record PlannedDay(Calibration calibration, Prices prices, Map<Long, Doubl
                 counted.isPresent() ? known.choosePrices(counted.getAsDouble()) : PriceChooser.Choice.NONE;
         Map<Long, Double> thresholds = new HashMap<>();
         known.choose(releases.stream().map(String::valueOf).toList(), List.of(), (key, deviations) -> {
-            List<String> values = KeyCodec.decode(key);
             if (KeyCodec.keyIndex(key, 0) == 0) {
-                thresholds.merge(
-                        GeneratedPopulation.key(Integer.parseInt(values.get(0)), Integer.parseInt(values.get(1))),
-                        deviations,
-                        Math::min);
+                thresholds.merge(numberOf(key), deviations, Math::min);
             }
         });
         Calibration calibration = Calibration.of(day.priced(choice.meanPrice()))
                 .withPrices(choice.prices().isEmpty() ? null : "simulated");
         return new PlannedDay(calibration, choice.prices(), thresholds);
+    }
+
+    private static long numberOf(byte[] key) {
+        List<String> values = KeyCodec.decode(key);
+        return GeneratedPopulation.key(Integer.parseInt(values.get(0)), Integer.parseInt(values.get(1)));
     }
 
     public Trial trial(Population population, long seed) {

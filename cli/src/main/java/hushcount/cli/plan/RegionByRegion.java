@@ -61,7 +61,8 @@ public final class RegionByRegion {
                         listed));
         Audience audience = Audience.generated(model, sampleEvents);
         Trial everyone = Trial.run(Calibration.of(today), audience.sample(), audience.scale(), seed);
-        return PlannedDay.after(everyone, audience.scale(), listed, everyone.dayAfter(audience.scale()), List.of());
+        return PlannedDay.after(
+                everyone, audience.scale(), listed, Map.of(), everyone.dayAfter(audience.scale()), List.of());
     }
 
     /** Takes the keys that are over the threshold when the next day is planned. */

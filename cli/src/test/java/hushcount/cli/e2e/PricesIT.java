@@ -48,6 +48,8 @@ class PricesIT {
                 .start()) {
             send(cluster, crowds("chart", TRACKS, CROWD, EVE));
             send(cluster, crowds("rare", 60_000, 1, EVE));
+ // Germany lists a local track, and has too few plays of the first of the chart to list it.
+ send(cluster, IntStream.range(0, CROWD + 65).mapToObj(i -> new Play("e", "de" + i, i < CROWD ? "local" : "chart0", "DE", EVE)).toList());
             // The plan waits for this release for seconds only, so it comes first.
             publish(cluster, EVE.plus(ofMinutes(1)));
             cluster.setClock(EVE.plus(ofMinutes(6)));
@@ -85,7 +87,9 @@ class PricesIT {
                     .isCloseTo(privacy.at("/caps/points").asDouble(), withinPercentage(10));
             assertThat(noiseOverStated(chart, CROWD)).isBetween(0.7, 1.3);
             assertThat(noiseOverStated(rare, 1)).isBetween(0.7, 1.3);
-            JsonNode first = chart.getFirst();
+            JsonNode lookedUp = cluster.api(Role.ANALYST).read(lookUp("chart0").replace("US", "DE")).require();
+ assertThat(lookedUp.required("stddev").asDouble()).isLessThan(0.8 * stddevAtPriceOne);
+ JsonNode first = chart.getFirst();
             assertThat(first.required("estimate").asDouble()
                             - first.required("estimate_low").asDouble())
                     .isBetween(1.9 * first.required("stddev").asDouble(), 1.5 * stddevAtPriceOne);
@@ -102,8 +106,7 @@ class PricesIT {
             restartWithoutTables(cluster, cluster.nodes().subList(0, 2));
             assertEveryNodeReads(cluster, chart);
             restartWithoutTables(cluster, cluster.nodes());
-            assertThat(cluster.api(Role.ANALYST).read(lookUp("chart0")).status())
-                    .isEqualTo(503);
+            assertThat(cluster.api(Role.ANALYST).get(lookUp("chart0")).status()).isEqualTo(503);
             Cli.in(work)
                     .run("admin", "restore", "backup", "--dir", cluster.directory())
                     .ok();

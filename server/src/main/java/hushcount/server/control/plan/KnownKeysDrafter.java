@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.CancellationException;
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 public final class KnownKeysDrafter {
     /** A release date is a local one, and most releases have had their rise a few days after it. */
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
+
+    private static final int LOOK_UPS_AT_ONCE = 8192;
 
     private final Environment env;
     private final KeyHasher hasher;
@@ -169,7 +172,37 @@ public final class KnownKeysDrafter {
             everyone.mostRefusedShare(Activity.MINUTE)
                     .ifPresent(refused -> known.addRefusedShare(calibration, refused));
             OptionalDouble counted = everyone.countedEvents(Activity.MINUTE);
-            return counted.isPresent() ? known.choosePrices(counted.getAsDouble()) : PriceChooser.Choice.NONE;
+            if (counted.isEmpty()) {
+                return PriceChooser.Choice.NONE;
+            }
+            List<byte[]> batch = new ArrayList<>();
+            known.forEachToLookUp(calibration, key -> {
+                batch.add(key);
+                if (batch.size() == LOOK_UPS_AT_ONCE) {
+                    readUnlisted(before, batch, known);
+                    batch.clear();
+                }
+            });
+            if (!batch.isEmpty()) {
+                readUnlisted(before, batch, known);
+            }
+            return known.choosePrices(counted.getAsDouble());
+        }
+
+        /** Every key is looked up, played or not, and only its published count is read. */
+        private void readUnlisted(View.Published before, List<byte[]> keys, KnownKeys known) {
+            requireWanted();
+            int[] minute = {PlanPatience.releaseOf(day - 1)};
+            List<KeyCounts> counts = counters.lookUp(view.topology(), before, List.copyOf(keys), minute)
+                    .join();
+            for (int key = 0; key < keys.size(); key++) {
+                if (!counts.get(key).listed(0)) {
+                    known.addUnlisted(
+                            before.day().plan().calibration(),
+                            keys.get(key),
+                            counts.get(key).count(0));
+                }
+            }
         }
 
         /** At the minute that a draft reads, and just before each rise of the caps. Any other minute gets the next one's value. */

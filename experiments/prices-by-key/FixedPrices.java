@@ -23,13 +23,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Prices by key beside plain self-set caps. Yesterday's listed rows put each key in a class. A class with f times the noise
+ * FixedPrices by key beside plain self-set caps. Yesterday's listed rows put each key in a class. A class with f times the noise
  * pays 1/f² of each charge, so a listener's norm, in units of the noise, is what it was.
  *
  * <p>The charges, pacing, noise and estimator are the product's. Each class has tallies of its own, which get their noise but
  * no sampling error. Yesterday's keys are listed at their lower thresholds in every design.
  */
-public final class Prices {
+public final class FixedPrices {
     private static final int UNKNOWN = 0;
     private static final int LISTED = 1;
     private static final int LARGE = 2;
@@ -46,7 +46,7 @@ public final class Prices {
     /** Yesterday's last counts of its listed keys, in noise scales, by a hash of the key. */
     private static final Map<Long, Double> YESTERDAY = new ConcurrentHashMap<>();
 
-    private Prices() {}
+    private FixedPrices() {}
 
     private static long hash(long key) {
         long bits = key * 0x9E37_79B9_7F4A_7C15L;
