@@ -8,6 +8,7 @@ import hushcount.server.peer.Peers;
 import hushcount.wire.Envelope;
 import hushcount.wire.Envelope.Letter;
 import hushcount.wire.Envelope.Reply;
+import hushcount.wire.Payload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -137,9 +138,7 @@ final class Forwarder {
     private void send(String node, Line line, List<Waiting> due, long now) {
         long timeoutNanos =
                 due.stream().mapToLong(next -> next.deadlineNanos() - now).max().orElseThrow();
-        byte[] message = new Envelope(0, due.stream().map(Waiting::letter).toList())
-                .encode()
-                .toByteArray();
+        Payload message = new Envelope(0, due.stream().map(Waiting::letter).toList()).encode();
         var _ = peers.call(
                         Peers.Lane.REQUESTS, node, PeerMethod.FORWARDED_INGEST, message, Duration.ofNanos(timeoutNanos))
                 .thenAccept(answer -> Envelope.Answer.decode(answer)

@@ -103,6 +103,7 @@ public final class IngestService implements AutoCloseable {
         bookmarks = new Bookmarks(
                 env, peers, () -> view().topology().roster(), directory.data().resolve("ingest/bookmarks"));
         events = Counter.builder()
+                .withoutExemplars()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
                 .labelNames("protocol", "status")
@@ -293,12 +294,12 @@ public final class IngestService implements AutoCloseable {
     private final class PeerTransport implements Transport {
         @Override
         public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
-            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request.toByteArray(), timeout);
+            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request, timeout);
         }
 
         @Override
         public CompletableFuture<byte[]> relay(RouteTable.Node door, Payload envelope, Duration timeout) {
-            return peers.call(Peers.Lane.REQUESTS, door.id(), PeerMethod.ENVELOPE, envelope.toByteArray(), timeout);
+            return peers.call(Peers.Lane.REQUESTS, door.id(), PeerMethod.ENVELOPE, envelope, timeout);
         }
 
         @Override
