@@ -16,7 +16,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [span-estimator.md](span-estimator.md) | Scaling each span by its own refused share, in place of the day's halves |
 | | [estimate-intervals.md](estimate-intervals.md) | Tallies that follow a listener all day, intervals, saturation and movers |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
-| | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |
+| | [prices-by-key.md](prices-by-key.md) | Less noise for keys near the limit of reading, and the preferred keys that came before |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [rising-caps.md](rising-caps.md) | A first day without pacing, whose caps rise within minutes if its listeners are heavy |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |

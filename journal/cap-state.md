@@ -70,7 +70,7 @@ It does not check pacing or the points kept for preferred keys, which only refus
 
 | Mechanism | State | Built | Left to build |
 |---|---|---|---|
-| Exact charges, `per_key` to 100 | The plays | `Repeats.EXACT`, judged and audited | Making it the default. Callers that keep only a count charge n² under it. |
+| Exact charges, `per_key` to 100 | The plays | `Repeats.EXACT`, judged and audited | Callers that keep only a count charge n² under it. |
 | Prices by key | None | A ladder of 2^(step/4), up to 55,000; `SlotJudge.setPriceStep` | Each key's step in the plan; noise by step |
 | A rollup with its own matrix | Its plays, with hours or 0 in place of minutes | `Charges` for a tree of any height. One level gives n². | Nothing; see [catalogue-rollups.md](catalogue-rollups.md) |
 | Caps that change at a logged minute | None | `Rise`, judged and audited | Nothing |

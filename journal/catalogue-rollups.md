@@ -33,7 +33,28 @@ Noise was the expected limit, and it is not. These are the shares of plays that 
 Two fifths of such an artist's raw plays lie past some listener's 200th of the day, and nearly all of those are bots'. No setting in the table comes near ±10% of that raw truth. Without bots, the example's 200,000 points and 64 a key keep 0.85.
 Keeping 0.90 takes a million points, and so five times the example's 16% of the budget for the same noise. For labels the limit is the million points that an account can hold.
 
-These rollups have no estimate, and none was tried. One ratio for all keys would be set by the majors, which keep far less than small labels do. Tallies by size of key, or prices that make the majors cheap, are the next things to try.
+### What the error is made of
+
+That table misleads, and so did the ±65% that the benchmark first gave for an artist's week. Both pool all artists of one size, but the bots' loops lie on one such artist in 40, who loses nearly all.
+The benchmark now judges each key with its own bots. That changed the measure, not the product, and it made the label's figure worse, since labels differ.
+
+| Seed 2 | Past `per_key` | For want of points | Noise, 9 in 10 | Error, 9 in 10 |
+|---|---|---|---|---|
+| The artist's week | 11% | 3% | ±9.5% | ±22% |
+| The label's week | 2% | 6% | ±4.9% | ±14.7% |
+| The same with twice the share, and 200 a key | 4% | 4% | ±3.4% | ±14.0% |
+
+So honest listeners who loop a favourite are the artist's limit, and the million points of an account are the label's. The budget cannot buy either row. These are the artist's errors by calculation, from what 50,000 listeners of seed 1 keep without bots:
+
+| Points, per key | Kept: this artist; all artists | With 16% of the budget | 50% | Scaled up by everyone's ratio: 16% | 30% |
+|---|---|---|---|---|---|
+| 50,000, 32 | 0.77; 0.73 | ±27% | ±25% | ±10% | ±9% |
+| **200,000, 64** | 0.89; 0.86 | ±18% | ±15% | ±13% | ±10% |
+| 400,000, 100 | 0.93; 0.90 | ±17% | ±13% | ±16% | ±12% |
+| 1,000,000, 200 | 0.97; 0.95 | ±22% | ±13% | ±23% | ±17% |
+
+I had assumed that one ratio for all keys would be set by the majors. For artists that is wrong: from 7,000 listeners to millions they keep 0.89 to 0.85, so an estimate would come close to ±10%. For labels it is right. The eight largest keep 0.70 and
+small ones 0.95, so everyone's ratio would put a small label 15% too high. An estimate therefore needs tallies that leave the largest keys out, and these rollups have no tallies at all. That is the next thing to build.
 
 ## The ledger's time
 
@@ -50,5 +71,4 @@ Under n² charges a count for each key would do in place of its plays, which sho
 
 ## Exact charges
 
-They were better than spaced ones in [every column that was measured](../docs/results.md#exact-charges), by little on ordinary days. They are not yet the default: the estimates' intervals have been checked only under spaced charges,
-and the fault checker does not know the rule. A wider `per_key` gains more than the rule itself, but on heavy days halves the useful share of `count`. Prices by key are not built.
+They were better than spaced ones in [every column that was measured](../docs/results.md#exact-charges), by little on ordinary days, and are the default. [prices-by-key.md](prices-by-key.md#solved-prices) has the choice of `per_key`.

@@ -548,3 +548,17 @@ These tests pinned the former first day, which had 120 paced points that never r
 |---|---|---|
 | `LargeReadIT.sum` | It waits for the answer, where it gave up after two minutes. | It tests the heap, and failed on a machine at a load of 150. The read builds 200,000 estimators, which is slow and has not been made faster. |
 | The dashboard's `browser.js` | Console lines on a sign-on provider's own pages fail no test. | Keycloak's fonts cause a browser's notice. |
+
+## With exact charges as the default, and prices
+
+| Test | Change |
+|---|---|
+| `CapChooserTest`, `CapPlannerTest` | Caps that stay are compared whole again: still self-set, not paced, and not allowed to rise. |
+| `AdviceTest.selfSetCapsAreShown…` | Each column must also have its own caps, so swapped forecasts fail. |
+| `OfflineIT` | A replay without a catalogue must have a first day without known keys. |
+| `PossiblyKnownKeys`, `JudgeTest` | The checker demands 10 deviations again, unless that day's plan states fewer for the main key. |
+| `EstimateErrorsTest.aKeyThatAFewBotsLoopIsFlagged` | It is back, as A14's expected failure. |
+| `SimulatedDay` | It keeps each repeated key's minutes, so the estimates' tests run under exact charges. Their draws and limits stay. |
+| `ParametersTest`, `SettingsTomlTest`, `ChargesTest` | They name the new default and setting. |
+| `PreferredKeysIT`, and three cases of `PreferredKeysTest` | Deleted with the choosing of preferred keys. `PricesIT` takes the first one's place. No test now reads a stored day with preferred keys through a node. |
+| Other tests of preferred keys | They take a fixed filter. |

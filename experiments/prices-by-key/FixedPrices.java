@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * FixedPrices by key beside plain self-set caps. Yesterday's listed rows put each key in a class. A class with f times the noise
+ * Fixed prices by key beside plain self-set caps. Yesterday's listed rows put each key in a class. A class with f times the noise
  * pays 1/f² of each charge, so a listener's norm, in units of the noise, is what it was.
  *
  * <p>The charges, pacing, noise and estimator are the product's. Each class has tallies of its own, which get their noise but

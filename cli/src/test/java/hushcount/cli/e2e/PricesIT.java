@@ -48,8 +48,12 @@ class PricesIT {
                 .start()) {
             send(cluster, crowds("chart", TRACKS, CROWD, EVE));
             send(cluster, crowds("rare", 60_000, 1, EVE));
- // Germany lists a local track, and has too few plays of the first of the chart to list it.
- send(cluster, IntStream.range(0, CROWD + 65).mapToObj(i -> new Play("e", "de" + i, i < CROWD ? "local" : "chart0", "DE", EVE)).toList());
+            // Germany lists a local track, and has too few plays of the first of the chart to list it.
+            send(
+                    cluster,
+                    IntStream.range(0, CROWD + 65)
+                            .mapToObj(i -> new Play("e", "de" + i, i < CROWD ? "local" : "chart0", "DE", EVE))
+                            .toList());
             // The plan waits for this release for seconds only, so it comes first.
             publish(cluster, EVE.plus(ofMinutes(1)));
             cluster.setClock(EVE.plus(ofMinutes(6)));
@@ -87,9 +91,11 @@ class PricesIT {
                     .isCloseTo(privacy.at("/caps/points").asDouble(), withinPercentage(10));
             assertThat(noiseOverStated(chart, CROWD)).isBetween(0.7, 1.3);
             assertThat(noiseOverStated(rare, 1)).isBetween(0.7, 1.3);
-            JsonNode lookedUp = cluster.api(Role.ANALYST).read(lookUp("chart0").replace("US", "DE")).require();
- assertThat(lookedUp.required("stddev").asDouble()).isLessThan(0.8 * stddevAtPriceOne);
- JsonNode first = chart.getFirst();
+            JsonNode lookedUp = cluster.api(Role.ANALYST)
+                    .read(lookUp("chart0").replace("US", "DE"))
+                    .require();
+            assertThat(lookedUp.required("stddev").asDouble()).isLessThan(0.8 * stddevAtPriceOne);
+            JsonNode first = chart.getFirst();
             assertThat(first.required("estimate").asDouble()
                             - first.required("estimate_low").asDouble())
                     .isBetween(1.9 * first.required("stddev").asDouble(), 1.5 * stddevAtPriceOne);
