@@ -134,6 +134,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public void renewSnapshot() {
+        parts.snapshotter().renew();
+    }
+
+    @Override
     public void shortenLog() {
         parts.snapshotter().hurry();
     }
