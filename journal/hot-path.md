@@ -325,3 +325,43 @@ Three measured minutes (`--cases hushcount --minutes 3`), each row on another su
 | Shortly before 2.0.0, one run | 423,400 | 0.58 | 0.35 | 25 |
 
 A run of one minute on that last machine made 449,900, but **fell behind** near its end, with an ack p99 of 3.4 s.
+
+### Releases 1.0.0 to 3.0.0 beside Flink
+
+`bench/run peer --cases hushcount,flink` on a fresh 32-core AMD EPYC virtual machine that ran nothing else, with 1.5 million events a second
+offered for one measured minute. [performance.md](../docs/performance.md#beside-flink) has the method. Release 1.0.0 and 2.0.0 (00fabdf) ran in turn, with no
+warm-up run, so the first row is the machine's first. Every run in this section passed its checks.
+
+| Run | Events per CPU-second | Flink's | Ratio | Verdicts, millions a second | Ack p99, s | Lag, s: ours, Flink's | Memory, GB: ours, Flink's |
+|---|---|---|---|---|---|---|---|
+| 1.0.0, first | 272,200 | 287,200 | 0.95 | 1.50 | 0.38 | 0.53, 0.70 | 13.3, 20.5 |
+| Second | 327,100 | 343,100 | 0.95 | 1.50 | 0.24 | 0.35, 0.50 | 13.0, 19.9 |
+| Third | 284,500 | 307,700 | 0.92 | 1.50 | 1.1 | 0.49, 0.39 | 13.4, 20.4 |
+| **2.0.0**, first | 477,000 | 331,800 | **1.44** | 1.50 | **2.1** | 0.45, 0.70 | 11.5, 20.2 |
+| Second | 449,700 | 314,200 | **1.43** | 1.50 | 0.32 | 0.43, 0.51 | 11.6, 20.0 |
+| Third | 461,600 | 324,400 | **1.42** | 1.50 | 0.32 | 0.42, 0.49 | 11.3, 20.0 |
+
+**The aim of twice Flink is missed, and so is an ack p99 of at most 0.5 s in every run.** The host was busier during 1.0.0's runs, so compare the ratios.
+The workload has fixed caps, so pacing's cost is not in these figures. Flink's memory reflects its heap's setting more than its need.
+
+`bench/run peer --cases heavy,flink_heavy` has 2,523 events a listener. On a quiet 32-core machine, in turn, **3.0.0 made 0.43, 0.54 and 0.53 times Flink's
+events per CPU-second**, and 2.0.0 made 0.83, 0.85 and 0.75. The difference is mostly the cost of remembering every id all day.
+The table has earlier runs of 2.0.0 (81e08fe) in detail. hushcount refused 41 to 43% in the
+measured minutes, and Flink 39% over its whole run.
+
+| Measured minutes | Events per CPU-second | Flink's | Ratio | Verdicts, millions a second | Ack p99, s | Lag, s: ours, Flink's | Memory, GB: ours, Flink's |
+|---|---|---|---|---|---|---|---|
+| 1 | 437,700 | 550,700 | **0.79** | 1.50 | **0.76** | 0.28, 0.22 | 6.3, 13.5 |
+| 1 | 468,400 | 571,300 | **0.82** | **1.48** | **0.85** | 0.80, 0.21 | 5.6, 13.6 |
+| 3 | 441,800 | 507,400 | **0.87** | 1.50 | 0.28 | 0.32, 0.27 | 11.1, 19.5 |
+
+**With heavy listeners hushcount is behind Flink.** The aim is twice Flink over ten minutes, and no run was that long. Under such large caps the noise is
+large too: the check of counts would have seen an even loss of 25%, 15% and 4%, against 1 to 2% for 2.0.0 above.
+
+| In turn with those runs, one minute each | Events per CPU-second | Verdicts, millions a second | Ack p99, s | Lag, s | Memory, GB |
+|---|---|---|---|---|---|
+| `--cases http`, one run; **the aim is 400,000** | 231,500 | 1.50 | 0.27 | 0.41 | 11.4 |
+| The baseline, 680604e: `bench/run main --minutes 1 --quick` | 103,800, 133,800, 136,500 | 1.30, 1.45, 1.48 | 9.7, 3.0, 1.5 | Behind | 18.9 to 19.6 |
+
+On three real nodes, `bench/run peer` offered 1.5 million events a second for one measured minute, once for each release. With heavy listeners e1c26bcd made 301,700 events per CPU-second, 3.0.0 made 302,900, and Flink 552,400.
+**With light listeners it made 141,100 and acknowledged only 1.09 million a second,** where 3.0.0 made 441,800 and kept up.

@@ -86,6 +86,11 @@ That was one pair of runs on a crowded machine.
 | The optimizing compiler's thresholds five times as high | 0 to -2% |
 | Less unrolling, and no unswitching or partial peeling of loops | -1 to -4% |
 
+## One failure of the soak test
+
+`SoakTest` passed after the change of threads, and failed once after the later changes, at low priority on a machine with a load of 200. Its group of two did not acknowledge
+its first entry within 40 s of the JVM's start, before any fault. Three other groups' first elections broke off in the same seconds, so a starved process is the likely cause. That is not proven.
+
 ## Wrong guesses
 
 - Protocol Buffers' copies were expected to be a large part. All of them together were about 1%.
