@@ -75,8 +75,8 @@ public final class Archivist {
         return days;
     }
 
-    /** Reads a day's file afresh, and notes any damage. */
-    public void scrub(View view, int day) {
+    /** Reads a day's file afresh, and notes any damage. Returns about how many bytes that took. */
+    public long scrub(View view, int day) {
         try {
             LiveDay live = store.live(day);
             if (live != null) {
@@ -85,8 +85,10 @@ public final class Archivist {
                 scrubArchive(view, day);
                 store.noteSoundArchive(day);
             }
+            return PeerFiles.bytesOf(store, day);
         } catch (IOException | DamageException | InternalError e) {
             store.noteDamage(day, e);
+            return 0;
         }
     }
 

@@ -5,6 +5,7 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Run;
+import hushcount.server.counter.file.RunFacts;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import java.util.ArrayList;
@@ -23,7 +24,16 @@ public record History(
         Salts salts,
         KeyIndex keys,
         List<Section> sections,
-        @Nullable NewestMinute newest) {
+        @Nullable NewestMinute newest,
+        RunFacts runFacts) {
+    public History(Plan plan, Salts salts, KeyIndex keys, List<Section> sections, @Nullable NewestMinute newest) {
+        this(plan, salts, keys, sections, newest, RunFacts.FRESH);
+    }
+
+    public History with(RunFacts known) {
+        return new History(plan, salts, keys, sections, newest, known);
+    }
+
     public static History ofArchive(Plan plan, DayContents archive) {
         return new History(
                 plan,
