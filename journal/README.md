@@ -16,7 +16,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [span-estimator.md](span-estimator.md) | Scaling each span by its own refused share, in place of the day's halves |
 | | [estimate-intervals.md](estimate-intervals.md) | Tallies that follow a listener all day, intervals, saturation and movers |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
-| | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |
+| | [prices-by-key.md](prices-by-key.md) | Less noise for keys near the limit of reading, and the preferred keys that came before |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [rising-caps.md](rising-caps.md) | A first day without pacing, whose caps rise within minutes if its listeners are heavy |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
@@ -50,6 +50,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [moves.md](moves.md) | Moving and splitting shards: growth, repair, the pause at a split, and a move that never finished |
 | | [paused-leader.md](paused-leader.md) | Why a paused leader cost more than a killed one, and the cure |
 | Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |
+| | [counter-journal.md](counter-journal.md) | What a release waits for, and its cost late in the day |
 | | [counter-rows.md](counter-rows.md) | What a row costs, the aim that it misses, and why rows still carry text |
 | | [ranking-time.md](ranking-time.md) | A ranking's time showed when a listed key was last played |
 | | [counter-shards.md](counter-shards.md) | Why each day has its own number of counter shards |

@@ -99,6 +99,7 @@ final class Copies implements AutoCloseable {
                         shard,
                         new ShardCopy(
                                 new ShardStore(
+                                        env,
                                         shard,
                                         directory(shard),
                                         hasher,

@@ -9,6 +9,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Seal;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.ClosedDay;
@@ -216,6 +217,18 @@ class CalendarTest {
                 .stream()
                 .map(LedgerShard::id)
                 .toList();
+    }
+
+    @Test
+    void aLeaderThatHasNoReportsAsksForTheOrderAgain() {
+        cluster.plan();
+        cluster.nodeReports.advance(Long.MAX_VALUE / 4, cluster.state.topology().roster());
+
+        assertThatThrownBy(() ->
+                        cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), PaperCluster.START.toEpochMilli(), true))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(503))
+                .hasMessageContaining("has not heard");
     }
 
     @Test
