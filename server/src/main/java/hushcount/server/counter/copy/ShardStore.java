@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.noise.Salts;
@@ -56,6 +57,7 @@ public final class ShardStore implements AutoCloseable {
     final KeyHasher hasher;
     final PriceTables priceTables;
 
+    private final Clock clock;
     private final int shard;
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
@@ -78,6 +80,7 @@ public final class ShardStore implements AutoCloseable {
     private record End(int minute, long digest) {}
 
     public ShardStore(
+            Clock clock,
             int shard,
             Path root,
             KeyHasher hasher,
@@ -89,6 +92,7 @@ public final class ShardStore implements AutoCloseable {
             throws IOException {
         this.priceTables = priceTables;
         this.restoring = restoring;
+        this.clock = clock;
         this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
@@ -379,6 +383,7 @@ public final class ShardStore implements AutoCloseable {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
         LiveDay begun = new LiveDay(
+                clock,
                 journal,
                 new DayTally(identity, plan, hasher, pages, firstMinute, position),
                 new DayLog(directory.log(day)));
@@ -409,7 +414,7 @@ public final class ShardStore implements AutoCloseable {
                 return Optional.empty();
             }
             Optional<Plan> plan = planOf(view, contents.commit().identity()).map(known -> Plan.of(known, priceTables));
-            loaded = plan.isPresent() ? new LiveDay(journal, restore(contents, plan.get()), log) : null;
+            loaded = plan.isPresent() ? new LiveDay(clock, journal, restore(contents, plan.get()), log) : null;
             if (loaded != null) {
                 unusedLogs.deleteIfReplaced(loaded, view);
             }

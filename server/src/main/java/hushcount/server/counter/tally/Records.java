@@ -3,6 +3,7 @@ package hushcount.server.counter.tally;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.store.MappedFiles;
 import hushcount.server.store.NativeMemory;
+import hushcount.server.store.RawMemory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -27,9 +28,13 @@ final class Records {
         return size;
     }
 
+    int capacity() {
+        return pageCount * PER_PAGE;
+    }
+
     /** Takes the pages for so many more records. It is apart so that loops which append are compiled without it. */
     void reserve(int more) {
-        while (size + more > pageCount * PER_PAGE) {
+        while (size + more > capacity()) {
             long[] known = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
             known[pageCount] = source.getAsLong();
             pageCount++;
@@ -52,7 +57,13 @@ final class Records {
         return PER_PAGE - index % PER_PAGE;
     }
 
-    void removeLast() {
+    void appendCopyOf(long record) {
+        RawMemory.copy(record, append(), BYTES);
+    }
+
+    /** The last record takes its place. */
+    void remove(long record) {
+        RawMemory.copy(address(size - 1), record, BYTES);
         size--;
     }
 
