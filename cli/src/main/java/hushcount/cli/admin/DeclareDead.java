@@ -27,8 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import javax.net.ssl.SSLContext;
 
 /** Repeats the operator's word to every node, under one node's certificate, until every group has a leader. */
@@ -65,10 +65,16 @@ final class DeclareDead implements AutoCloseable {
      * @param controllerHasMajority counting this node, even if it is stopped
      * @param rejecting the nodes that run, but cannot be asked under this folder's certificate
      */
-    record RollCall(boolean controllerLeads, boolean selfRuns, List<String> silent, boolean controllerHasMajority, List<String> rejecting) {}
+    record RollCall(
+            boolean controllerLeads,
+            boolean selfRuns,
+            List<String> silent,
+            boolean controllerHasMajority,
+            List<String> rejecting) {}
 
     RollCall callRoll() {
-        Set<String> running = ask(nodes.keySet(), PeerMethod.ROSTER, roster.version(), FOR_FIRST_ANSWER).keySet();
+        Set<String> running = ask(nodes.keySet(), PeerMethod.ROSTER, roster.version(), FOR_FIRST_ANSWER)
+                .keySet();
         List<String> silent = nodes.keySet().stream()
                 .filter(node -> !running.contains(node) && !node.equals(self))
                 .toList();
@@ -77,7 +83,8 @@ final class DeclareDead implements AutoCloseable {
                 status(running).isPresent(),
                 running.contains(self),
                 silent,
-                2 * controller.stream().filter(silent::contains).count() < controller.size(), List.copyOf(rejecting));
+                2 * controller.stream().filter(silent::contains).count() < controller.size(),
+                List.copyOf(rejecting));
     }
 
     void run(List<String> dead, boolean moved, Duration patience) throws IOException {
@@ -152,11 +159,12 @@ final class DeclareDead implements AutoCloseable {
             if (asked.contains(node)) {
                 calls.put(
                         node,
-                        connection
-                                .call(method, Json.write(request), timeout)
-                                .handle((answer, failure) -> {
- if (failure != null && RpcException.isRejection(failure)) { rejecting.add(node); }
- return Optional.ofNullable(answer); }));
+                        connection.call(method, Json.write(request), timeout).handle((answer, failure) -> {
+                            if (failure != null && RpcException.isRejection(failure)) {
+                                rejecting.add(node);
+                            }
+                            return Optional.ofNullable(answer);
+                        }));
             }
         });
         Map<String, byte[]> answers = new LinkedHashMap<>();

@@ -117,7 +117,17 @@ final class Comparison {
         if (!Instant.parse(row.required("change_since").asString()).isBefore(since)) {
             return row;
         }
-        return api.query("/v1/counts", Map.of("keys", List.of(key), "group_by", List.of(), "since", since, "minute", row.required("minute")))
+        return api.query(
+                        "/v1/counts",
+                        Map.of(
+                                "keys",
+                                List.of(key),
+                                "group_by",
+                                List.of(),
+                                "since",
+                                since,
+                                "minute",
+                                row.required("minute")))
                 .require()
                 .required("rows")
                 .required(0)

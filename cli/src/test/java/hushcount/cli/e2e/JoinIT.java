@@ -59,7 +59,9 @@ class JoinIT {
             // Its folder is used again, as a volume is when a StatefulSet grows back. It was cut off before it heard of
             // its removal.
             distrusted.close();
-            Cli.in(work).run("admin", "recover", "--node", "leaving", "--confirm", "declare-controller-lost").failsWith("run, but cannot be asked");
+            Cli.in(work)
+                    .run("admin", "recover", "--node", "leaving", "--confirm", "declare-controller-lost")
+                    .failsWith("run, but cannot be asked");
             Cli.Run returned = start("leaving", mounted, port + 10);
             drill.await(
                     "a new member, or an exit",

@@ -152,7 +152,9 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
     /** False once the counters hold all of a day durably, so that a copy which lacks it must take it from them. */
     public boolean mayBeCounted(int day) {
         // An abandoned day's ledgers are gone. If a backup brings it back, that is without its known keys.
-        return day >= Minutes.day(Math.max(progress.durableMinute(), topology.origin().firstMinute()));
+        return day
+                >= Minutes.day(
+                        Math.max(progress.durableMinute(), topology.origin().firstMinute()));
     }
 
     /** The newest publication of a retained day, if it has one. */

@@ -2,8 +2,12 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.nimbusds.jwt.PlainJWT;
+import hushcount.server.admin.Refusal;
+import hushcount.server.http.signon.Providers;
+import hushcount.server.http.signon.Registration;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.SignOn;
@@ -12,10 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import hushcount.server.admin.Refusal;
-import hushcount.server.http.signon.Providers;
-import hushcount.server.http.signon.Registration;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,10 @@ class SignOnTest extends WithStagedNode {
         node.controller.announce();
         String token = provider.sign(provider.memberOf("ada", "harbour", "rival"));
 
-        assertThat(node.send(node.request(token, "/v1/catalogue")).json().get("where").toString())
+        assertThat(node.send(node.request(token, "/v1/catalogue"))
+                        .json()
+                        .get("where")
+                        .toString())
                 .contains("Harbour", "Rival");
     }
 
@@ -89,7 +92,9 @@ class SignOnTest extends WithStagedNode {
         try (StagedProvider other = new StagedProvider()) {
             Providers providers = new Providers();
 
-            assertThat(withAllPermitsTaken(providers, () -> providers.call(new Registration(other.issuer, "hushcount"), _ -> "reached")))
+            assertThat(withAllPermitsTaken(
+                            providers,
+                            () -> providers.call(new Registration(other.issuer, "hushcount"), _ -> "reached")))
                     .isEqualTo("reached");
         }
     }
@@ -97,7 +102,8 @@ class SignOnTest extends WithStagedNode {
     /** Nests calls to the usual provider until one is refused, and does the work while all the others are under way. */
     private String withAllPermitsTaken(Providers providers, Supplier<String> work) {
         try {
-            return providers.call(new Registration(provider.issuer, "hushcount"), _ -> withAllPermitsTaken(providers, work));
+            return providers.call(
+                    new Registration(provider.issuer, "hushcount"), _ -> withAllPermitsTaken(providers, work));
         } catch (Refusal busy) {
             return assertDoesNotThrow(work::get);
         }
@@ -110,7 +116,9 @@ class SignOnTest extends WithStagedNode {
                     "america",
                     provider.sign(provider.memberOf("canteen")),
                     provider.sign(provider.memberOf("america").audience("payroll")),
-                    provider.sign(provider.memberOf("america").audience(List.of("payroll", "hushcount")).claim("azp", "payroll")),
+                    provider.sign(provider.memberOf("america")
+                            .audience(List.of("payroll", "hushcount"))
+                            .claim("azp", "payroll")),
                     provider.sign(provider.memberOf("america")
                             .claim("exp", Instant.now().getEpochSecond() - 60)),
                     provider.sign(provider.memberOf("america").claim("exp", null)),

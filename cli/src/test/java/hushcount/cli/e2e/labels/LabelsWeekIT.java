@@ -242,18 +242,27 @@ class LabelsWeekIT {
 
     @Test
     void anAlbumsFirstHoursLeaveOutItsSinglesEarlierPlays() {
-        JsonNode rows = run("get --first 24h --per 1w --format json", "album=Low Tide").json().required("rows");
+        JsonNode rows = run("get --first 24h --per 1w --format json", "album=Low Tide")
+                .json()
+                .required("rows");
 
-        JsonNode day = run("get --minute 2026-03-07T04:59:00Z --since 24h --format json", "album=Low Tide").json();
+        JsonNode day = run("get --minute 2026-03-07T04:59:00Z --since 24h --format json", "album=Low Tide")
+                .json();
         assertThat(rows).hasSize(1);
         assertThat(rows.get(0).get("figure")).isIn(day.get("change_estimate"), day.get("change"));
     }
 
     @Test
     void firstPlaysAreComparedDaysAfterTheirWatch() {
-        JsonNode rows = run("get --first 2h --per 1h --format json", "album=Low Tide", "first_plays_since=release").json().required("rows");
+        JsonNode rows = run("get --first 2h --per 1h --format json", "album=Low Tide", "first_plays_since=release")
+                .json()
+                .required("rows");
 
-        JsonNode hour = run("get --minute 2026-03-06T05:59:00Z --format json", "album=Low Tide", "first_plays_since=release").json();
+        JsonNode hour = run(
+                        "get --minute 2026-03-06T05:59:00Z --format json",
+                        "album=Low Tide",
+                        "first_plays_since=release")
+                .json();
         assertThat(rows).hasSize(2);
         assertThat(rows.get(0).get("figure")).isEqualTo(hour.get("count"));
     }

@@ -69,7 +69,10 @@ final class ClosedDays {
         List<Integer> days = retainedDays(view).stream().map(Day::number).toList();
         if (!days.isEmpty() && minuteOfLastDoubt != view.progress().nextMinute()) {
             minuteOfLastDoubt = view.progress().nextMinute();
-            lastDoubtedDay = days.stream().filter(day -> day < lastDoubtedDay).findFirst().orElse(days.getFirst());
+            lastDoubtedDay = days.stream()
+                    .filter(day -> day < lastDoubtedDay)
+                    .findFirst()
+                    .orElse(days.getFirst());
             doubted.add(lastDoubtedDay);
         }
     }

@@ -47,9 +47,6 @@ record StoredFile(int shard, String id, boolean archive, long bytes, String node
 
     private Piece piece(long number) {
         int length = (int) Math.min(PIECE_BYTES, bytes - number * PIECE_BYTES);
-        return new Piece(
-                prefix() + number + "." + length,
-                number * PIECE_BYTES,
-                length);
+        return new Piece(prefix() + number + "." + length, number * PIECE_BYTES, length);
     }
 }

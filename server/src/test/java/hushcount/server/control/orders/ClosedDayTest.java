@@ -71,11 +71,13 @@ class ClosedDayTest {
         ObjectNode file = Json.MAPPER.valueToTree(backUp(DAY));
         ((ObjectNode) file.required("day").required("plan")).put("knownKeys", "1".repeat(64));
         recreateAt(LAST_OF_DAY, Settings.DEFAULT);
-        cluster.commit(Calendar.abandon(cluster.state, DAY, cluster.state.topology().roster().nodes()));
+        cluster.commit(Calendar.abandon(
+                cluster.state, DAY, cluster.state.topology().roster().nodes()));
 
         restore(Json.MAPPER.treeToValue(file, ClosedDay.class));
 
-        assertThat(cluster.state.schedule().day(DAY).orElseThrow().plan().knownKeys()).isNotNull();
+        assertThat(cluster.state.schedule().day(DAY).orElseThrow().plan().knownKeys())
+                .isNotNull();
         assertThat(cluster.state.view().sharedFiles()).isEmpty();
     }
 
