@@ -75,8 +75,14 @@ public final class ContinuousBackup implements AutoCloseable {
                 .help(
                         "Since the object store was last known to be up to date. It stays near 0 unless this node leads the controller.")
                 .labelNames("part")
-                .callback(gauge ->
-                        chores.forEach(chore -> gauge.call(chore.behind().toMillis() / 1e3, chore.name)))
+                .callback(gauge -> {
+                    List<Chore> running = chores;
+                    running.forEach(chore -> gauge.call(chore.behind().toMillis() / 1e3, chore.name));
+                    // Without a store nothing is behind, and a missing series would look like a failed scrape.
+                    if (running.isEmpty()) {
+                        gauge.call(0, "open_day");
+                    }
+                })
                 .register(metrics);
         controller.onChange(this::wake);
     }
