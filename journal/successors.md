@@ -47,6 +47,7 @@ It had those changes, 1.1 to 1.3 GB led by each node, and one slow machine.
 
 - That machine's checkpoints were 1.9 GB overdue before any fault. The limit is for each copy, so 20 copies hide that much. After its kill it never caught up, and its half hour of measuring speed had not passed.
 - A node had 1.7 GB for slots, no more than before the margin was lent, since garbage refills the heap within seconds. With two nodes not leading, slots took turns, and the probe waited over 40 s.
+- At least one disk was full by the restart. Logs are now really kept for absent members, up to a quarter of the files' size, which may have added to that.
 - Shards went on splitting while that node was away.
 - After the power cut one node came to lead 17 shards. A cold winner defers for only 8 s, and the controller moves leads only to copies that have read all their files.
 - That node counted 2.9 GB of slots, and later vanished without a word in its log. By reading, its budget counts a slot that is still to be opened as memory that it could give back, so the budget grows with every opening that waits.
