@@ -11,10 +11,10 @@ those bars were set under the old salt. So the close set them all again while th
 - Bars are set under the seed that the controller has drawn for the open minute, so its close draws nothing.
 - A block whose every minute is wanted gets its Gaussians from one call of the cipher and one vector loop.
 
-**Measured.** The same burst, on one core of a machine at a load of about 60, was published after 8.5 s. In profiles of three nodes with light listeners, bars fell from 105 to 33 ns an event. The three changes were not measured apart.
+**Measured.** The same burst, on one shared core of a busy machine, was published after 8.5, 13.4 and 6.6 s, where the aim is under 10. In the last run the node used 6.6 s of processor time meanwhile. In profiles of three nodes with light listeners, bars fell from 105 to 33 ns an event. The three changes were not measured apart.
 
 **Not possible.** Skipping the noise of keys far under the threshold. A Gaussian is bounded only by 16.2, and that much on one level of the tree reaches the threshold.
 
-**What is left.** A rise of the caps is known only at the seal, so that release still waits for one short bar for each unlisted key.
+**What is left.** A node of one core still acknowledges such a burst faster than it counts it, since events are slowed only once the counters have been behind for 10 s. A rise of the caps is known only at the seal, so that release still waits for one short bar for each unlisted key.
 
 **Tests.** `CandidatesTest` and `NoiseWorkUnderElectionsTest` count the Gaussians. `SamplerTest` and `GoldenTest` hold the bits.
