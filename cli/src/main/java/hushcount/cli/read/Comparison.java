@@ -1,5 +1,7 @@
 package hushcount.cli.read;
 
+import hushcount.server.catalogue.Catalogue;
+
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.StandardOutput;
@@ -39,7 +41,7 @@ final class Comparison {
             names = "--with",
             paramLabel = "VALUE",
             description =
-                    "Another value of the first field to compare it with, such as another album. Repeat it for more.")
+                    "Another track, album, artist or label to compare it with. Repeat it for more.")
     List<String> others = new ArrayList<>();
 
     @Option(
@@ -61,7 +63,7 @@ final class Comparison {
         if (first != null && Stream.of("day", "from", "to").anyMatch(options::containsKey)) {
             throw Failure.misuse("--first starts at each release, and takes no --day, --from or --to");
         }
-        String field = key.keySet().iterator().next();
+        String field = comparedField(api, key);
         List<Line> lines = new ArrayList<>();
         for (String name : Stream.concat(Stream.of(key.get(field)), others.stream())
                 .distinct()
@@ -82,6 +84,12 @@ final class Comparison {
             rows.write(line.answer.cellsAfter(line.minute.toString(), line.minutesOut, line.name));
         }
         rows.finish();
+    }
+
+    /** The first that names a track or one of its details. A region in its place would read another album's name as noise. */
+    private static String comparedField(Api api, Map<String, String> key) {
+        String track = api.read("/v1/privacy").require().required("key").required(0).asString();
+        return key.keySet().stream().filter(name -> name.equals(track) || Catalogue.DETAILS.contains(name)).findFirst().orElse(key.keySet().iterator().next());
     }
 
     private List<Line> linesOf(Api api, String name, Map<String, String> key, Map<String, String> options) {

@@ -226,6 +226,13 @@ class LabelsWeekIT {
     }
 
     @Test
+    void theOrderOfItsFieldsChangesNoComparison() {
+        String compare = "get --with Bo --per 1d --day 2026-03-06";
+
+        assertThat(run(compare, "region=US", "artist=Ada").ok()).isEqualTo(run(compare, "artist=Ada", "region=US").ok());
+    }
+
+    @Test
     void aReportSaysWhenItsPeriodIsNotWhole() throws IOException {
         String page = run("report artist=Bo --from 2026-02-20 --to 2026-03-10 --zone America/New_York")
                 .ok()

@@ -33,6 +33,11 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
         return text.substring(0, Math.min(text.length(), 64)).replaceAll("[^A-Za-z0-9_.@-]", "_");
     }
 
+    /** Most providers make a token valid from the moment of its issue, so their clock may be a minute ahead. */
+    public boolean hasBegunAt(long nowMillis) {
+        return !(claims.getClaim("nbf") instanceof Number second) || second.longValue() - 60 <= nowMillis / 1000;
+    }
+
     public Instant expires() {
         return claims.getExpirationTime().toInstant();
     }
