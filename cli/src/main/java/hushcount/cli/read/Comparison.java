@@ -1,7 +1,5 @@
 package hushcount.cli.read;
 
-import hushcount.server.catalogue.Catalogue;
-
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.StandardOutput;
@@ -10,6 +8,7 @@ import hushcount.cli.api.Times;
 import hushcount.formats.output.Column;
 import hushcount.formats.output.RowFormat;
 import hushcount.formats.output.RowWriter;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.settings.Durations;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,8 +39,7 @@ final class Comparison {
     @Option(
             names = "--with",
             paramLabel = "VALUE",
-            description =
-                    "Another track, album, artist or label to compare it with. Repeat it for more.")
+            description = "Another track, album, artist or label to compare it with. Repeat it for more.")
     List<String> others = new ArrayList<>();
 
     @Option(
@@ -88,8 +86,12 @@ final class Comparison {
 
     /** The first that names a track or one of its details. A region in its place would read another album's name as noise. */
     private static String comparedField(Api api, Map<String, String> key) {
-        String track = api.read("/v1/privacy").require().required("key").required(0).asString();
-        return key.keySet().stream().filter(name -> name.equals(track) || Catalogue.DETAILS.contains(name)).findFirst().orElse(key.keySet().iterator().next());
+        String track =
+                api.read("/v1/privacy").require().required("key").required(0).asString();
+        return key.keySet().stream()
+                .filter(name -> name.equals(track) || Catalogue.DETAILS.contains(name))
+                .findFirst()
+                .orElse(key.keySet().iterator().next());
     }
 
     private List<Line> linesOf(Api api, String name, Map<String, String> key, Map<String, String> options) {

@@ -72,7 +72,9 @@ final class Tokens {
                 .filter(this::works)
                 .map(token -> new Bearer(token, null))
                 .or(() -> providers
-                        .holderOf(secret, tokens).filter(person -> person.hasBegunAt(views.realTime(Environment.SYSTEM).latestMillis()))
+                        .holderOf(secret, tokens)
+                        .filter(person -> person.hasBegunAt(
+                                views.realTime(Environment.SYSTEM).latestMillis()))
                         .flatMap(person ->
                                 person.tokenAmong(tokens, this::works).map(token -> new Bearer(token, person))));
     }

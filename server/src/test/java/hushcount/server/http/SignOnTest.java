@@ -122,7 +122,8 @@ class SignOnTest extends WithStagedNode {
                     provider.sign(provider.memberOf("america")
                             .claim("exp", Instant.now().getEpochSecond() - 60)),
                     provider.sign(provider.memberOf("america").claim("exp", null)),
-provider.sign(provider.memberOf("america").claim("nbf", Instant.now().getEpochSecond() + 80_000)),
+                    provider.sign(provider.memberOf("america")
+                            .claim("nbf", Instant.now().getEpochSecond() + 80_000)),
                     new PlainJWT(provider.memberOf("america").build()).serialize(),
                     other.sign(provider.memberOf("america")),
                     other.sign(other.memberOf("america")))) {

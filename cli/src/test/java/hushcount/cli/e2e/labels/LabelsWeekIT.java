@@ -229,7 +229,8 @@ class LabelsWeekIT {
     void theOrderOfItsFieldsChangesNoComparison() {
         String compare = "get --with Bo --per 1d --day 2026-03-06";
 
-        assertThat(run(compare, "region=US", "artist=Ada").ok()).isEqualTo(run(compare, "artist=Ada", "region=US").ok());
+        assertThat(run(compare, "region=US", "artist=Ada").ok())
+                .isEqualTo(run(compare, "artist=Ada", "region=US").ok());
     }
 
     @Test
