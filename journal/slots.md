@@ -1,6 +1,6 @@
 # A slot in memory
 
-This is the first version, whose benchmark is now part of `judging-once`. [store-speed.md](store-speed.md) has the later changes to its lists, indexes and filter.
+This is the first version, whose benchmark is now part of `judging-once`. [store-speed.md](store-speed.md) has the later changes to its lists, indexes and filter, and [listener-tables.md](listener-tables.md) the layout that replaced it.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The store's processor time, memory and disk
 
 **The targets for processor time are missed.** Three copies should take half the time of 3.0.0's two judges with heavy listeners, and no more than theirs with light ones.
-They take 0.82 and 2.1 times as much, down from 0.92 and 2.8, although the copies now also audit samples and the day's last effects. [The results](../docs/results.md#a-listeners-state) have the figures.
+They take 0.82 and 2.1 times as much, down from 0.92 and 2.8, although the copies now also audit samples and the day's last effects. [listener-tables.md](listener-tables.md) has what came next.
 
 All times below are from `bench/run judging-once`, in nanoseconds for each offered event and one copy. A pair of figures is from single runs that went side by side on a busy
 machine, with about 10,000 heavy or 402,000 light listeners. Differences under 5% are noise.
