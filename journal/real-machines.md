@@ -313,3 +313,9 @@ The answers decide whether scale needs tuning or a new design. [Results](../docs
 
 **The questions, written before the run.** Under the same load as above, what rate does the new ledger hold within 1 s, and how soon is a chart served? What does the loss of a whole zone for five minutes cost at 4.5 million a second,
 and is anything rebuilt? Can all nodes be upgraded, zone by zone, in ten minutes with no wait over 2 s? Cells begin at 256 nodes, so no smaller cluster answers these.
+
+**The rising load failed at 20 million a second** (a50c28e7); [Results](../docs/results.md#large-clusters) has the figures. Three things came together, and were not measured apart:
+
+- In the first half minute at that rate the median server was 39% idle, but four had 2% or less.
+- Then the shards began to split for their size, 48 at each minute's end, and went on doing so to the last.
+- On one saturated node, a third of the JVM's time went to looking ids up in its runs, which read up to 200 MB a second. The load has no duplicates of its own, so these were probably the producers' resends.
